@@ -1,0 +1,79 @@
+package coop.tidewater.protocol.crypto;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** A SHA-256 hash, as four big-endian words. It compares as its bytes do. */
+public record Hash(long first, long second, long third, long fourth) implements Comparable<Hash> {
+    public static final int BYTES = 32;
+    public static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::newDigest);
+
+    public static Hash of(byte[] message) {
+        return of(message, 0, message.length);
+    }
+
+    public static Hash of(Encoder message) {
+        return of(message.buffer(), 0, message.size());
+    }
+
+    public static Hash of(byte[] message, int offset, int length) {
+        MessageDigest digest = DIGEST.get();
+        digest.update(message, offset, length);
+        return fromBytes(digest.digest());
+    }
+
+    public static MessageDigest newDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    /** The hash that these 32 bytes are, not the hash of them. */
+    public static Hash fromBytes(byte[] bytes) {
+        return Decoder.whole(bytes, Hash::decode);
+    }
+
+    public static Hash fromHex(String hex) {
+        MalformedException.require(hex.matches("\\p{XDigit}{64}"), "a hash is 64 hexadecimal digits");
+        return fromBytes(HexFormat.of().parseHex(hex));
+    }
+
+    public static Hash decode(Decoder in) {
+        return new Hash(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+    }
+
+    public void encode(Encoder out) {
+        out.fixed64(first).fixed64(second).fixed64(third).fixed64(fourth);
+    }
+
+    public byte[] bytes() {
+        return ByteBuffer.allocate(BYTES).putLong(first).putLong(second).putLong(third).putLong(fourth).array();
+    }
+
+    @Override
+    public int compareTo(Hash other) {
+        if (first != other.first) {
+            return Long.compareUnsigned(first, other.first);
+        }
+        if (second != other.second) {
+            return Long.compareUnsigned(second, other.second);
+        }
+        return third != other.third
+                ? Long.compareUnsigned(third, other.third)
+                : Long.compareUnsigned(fourth, other.fourth);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(bytes());
+    }
+}

@@ -1,0 +1,97 @@
+package coop.tidewater.protocol.event;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A signed piece of gossip: what its creator had heard (the parents: its own previous event first, if any, then the
+ * others by creator), and the items that it wants ordered. Events with the same {@link #ref()} are the same event.
+ */
+public record Event(EventRef ref, EventHeader header, Signature signature, List<EventRef> parents, Payload payload) {
+    private static final ThreadLocal<Encoder> SCRATCH = ThreadLocal.withInitial(Encoder::new);
+
+    /** Makes an event; {@code sign} is given its hash. */
+    public static Event create(
+            Hash network,
+            long epoch,
+            Slot slot,
+            List<EventRef> parents,
+            long timeMillis,
+            Payload payload,
+            Function<Hash, Signature> sign) {
+        var header = new EventHeader(epoch, slot, hashOf(parents), timeMillis, payload.hash());
+        Hash hash = header.hash(network);
+        return new Event(new EventRef(slot, hash), header, sign.apply(hash), List.copyOf(parents), payload);
+    }
+
+    public static Hash hashOf(List<EventRef> parents) {
+        Encoder out = SCRATCH.get().clear();
+        for (EventRef parent : parents) {
+            parent.hash().encode(out.fixed64(parent.packedSlot()));
+        }
+        return Hash.of(out);
+    }
+
+    /** Reads the long form, in which every parent is spelled out. */
+    public static Event decode(Decoder in, Hash network) {
+        long epoch = in.varint();
+        Slot slot = Slot.decode(in);
+        long timeMillis = in.varint();
+        Signature signature = Signature.decode(in);
+        List<EventRef> parents = in.list(Slot.MAX_CREATOR + 1, EventRef::decode);
+        return create(network, epoch, slot, parents, timeMillis, Payload.decode(in), hash -> signature);
+    }
+
+    public void encode(Encoder out) {
+        slot().encode(out.varint(epoch()));
+        signature.encode(out.varint(timeMillis()));
+        payload.encode(out.list(parents, EventRef::encode));
+    }
+
+    public long epoch() {
+        return header.epoch();
+    }
+
+    public Slot slot() {
+        return header.slot();
+    }
+
+    public int creator() {
+        return ref.creator();
+    }
+
+    public long round() {
+        return ref.round();
+    }
+
+    public long timeMillis() {
+        return header.timeMillis();
+    }
+
+    public Hash hash() {
+        return ref.hash();
+    }
+
+    public SignedHeader signedHeader() {
+        return new SignedHeader(header, signature);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Event event && ref.equals(event.ref);
+    }
+
+    @Override
+    public int hashCode() {
+        return ref.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return ref.toString();
+    }
+}

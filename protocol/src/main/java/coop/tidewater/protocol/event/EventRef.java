@@ -1,0 +1,42 @@
+package coop.tidewater.protocol.event;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/** Names an event by slot and hash together, so that a lie about either is just an event that does not exist. */
+public record EventRef(long packedSlot, Hash hash) {
+    public EventRef(Slot slot, Hash hash) {
+        this(slot.packed(), hash);
+    }
+
+    public Slot slot() {
+        return Slot.unpack(packedSlot);
+    }
+
+    public int creator() {
+        return Slot.creatorOf(packedSlot);
+    }
+
+    public long round() {
+        return Slot.roundOf(packedSlot);
+    }
+
+    public int index() {
+        return Slot.indexOf(packedSlot);
+    }
+
+    public static EventRef decode(Decoder in) {
+        return new EventRef(Slot.decode(in), Hash.decode(in));
+    }
+
+    public void encode(Encoder out) {
+        out.varint(creator()).varint(round()).varint(index());
+        hash.encode(out);
+    }
+
+    @Override
+    public String toString() {
+        return slot() + "#" + hash.toString().substring(0, 6);
+    }
+}

@@ -1,0 +1,67 @@
+package coop.tidewater.protocol.event;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What an event carries: {@link Item}s, kept as the one array of bytes in which they travel. */
+public final class Payload {
+    public static final int MAX_BYTES = 1 << 20;
+    public static final Payload EMPTY = of(List.of());
+
+    private final byte[] bytes;
+    private final int count;
+    private final Hash hash;
+
+    private Payload(byte[] bytes, int count) {
+        this.bytes = bytes;
+        this.count = count;
+        this.hash = Hash.of(bytes);
+    }
+
+    public static Payload of(List<Item> items) {
+        var out = new Encoder(items.stream().mapToInt(Item::encodedBytes).sum());
+        items.forEach(item -> item.encode(out));
+        return new Payload(out.toBytes(), items.size());
+    }
+
+    public static Payload decode(Decoder in) {
+        byte[] bytes = in.bytes(MAX_BYTES);
+        int count = 0;
+        for (var items = new Decoder(bytes); items.remaining() > 0; count++) {
+            items.skip(items.varint(Item.MAX_BYTES));
+        }
+        return new Payload(bytes, count);
+    }
+
+    public void encode(Encoder out) {
+        out.bytes(bytes);
+    }
+
+    /** Copies the items out, afresh at each call. */
+    public List<Item> items() {
+        var items = new ArrayList<Item>(count);
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            items.add(Item.decode(in));
+        }
+        return items;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public boolean isEmpty() {
+        return count == 0;
+    }
+
+    public int sizeBytes() {
+        return bytes.length;
+    }
+
+    public Hash hash() {
+        return hash;
+    }
+}

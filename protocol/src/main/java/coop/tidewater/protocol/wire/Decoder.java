@@ -1,0 +1,118 @@
+package coop.tidewater.protocol.wire;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads untrusted bytes. Every value has exactly one encoding, every length has a limit, and nothing is allocated
+ * that the input does not pay for; anything else is a {@link MalformedException}.
+ */
+public final class Decoder {
+    private final byte[] input;
+    private final int end;
+    private int position;
+
+    public Decoder(byte[] input) {
+        this(input, 0, input.length);
+    }
+
+    public Decoder(byte[] input, int offset, int length) {
+        this.input = input;
+        this.position = offset;
+        this.end = offset + length;
+    }
+
+    /** Decodes a value that must take up all of the input. */
+    public static <T> T whole(byte[] input, Function<Decoder, T> decode) {
+        var in = new Decoder(input);
+        T value = decode.apply(in);
+        in.finish();
+        return value;
+    }
+
+    public int octet() {
+        return input[skip(1)] & 0xff;
+    }
+
+    public boolean flag() {
+        int value = octet();
+        require(value <= 1, "a flag is neither 0 nor 1");
+        return value == 1;
+    }
+
+    public long varint() {
+        long value = 0;
+        for (int shift = 0; shift < 63; shift += 7) {
+            int octet = octet();
+            value |= (long) (octet & 0x7f) << shift;
+            if (octet < 0x80) {
+                require(octet != 0 || shift == 0, "a number is padded with zeros");
+                return value;
+            }
+        }
+        throw new MalformedException("a number is longer than 63 bits");
+    }
+
+    /** A varint from 0 to {@code max}. */
+    public int varint(int max) {
+        long value = varint();
+        if (value > max) {
+            throw new MalformedException(value + " is over the limit of " + max);
+        }
+        return (int) value;
+    }
+
+    public long fixed64() {
+        return (long) Encoder.BIG_ENDIAN_LONG.get(input, skip(Long.BYTES));
+    }
+
+    public byte[] raw(int length) {
+        int start = skip(length);
+        return Arrays.copyOfRange(input, start, start + length);
+    }
+
+    public byte[] bytes(int maxBytes) {
+        return raw(varint(maxBytes));
+    }
+
+    public String text(int maxBytes) {
+        byte[] bytes = bytes(maxBytes);
+        var text = new String(bytes, StandardCharsets.UTF_8);
+        require(Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)), "a text is not UTF-8");
+        return text;
+    }
+
+    public <T> List<T> list(int maxCount, Function<Decoder, T> decode) {
+        int count = varint(maxCount);
+        var elements = new ArrayList<T>(Math.min(count, remaining()));
+        for (int i = 0; i < count; i++) {
+            elements.add(decode.apply(this));
+        }
+        return Collections.unmodifiableList(elements);
+    }
+
+    /** Passes over bytes, and says where they began. */
+    public int skip(int length) {
+        require(length >= 0 && length <= remaining(), "the input ends too soon");
+        position += length;
+        return position - length;
+    }
+
+    public int position() {
+        return position;
+    }
+
+    public int remaining() {
+        return end - position;
+    }
+
+    public void finish() {
+        require(position == end, "there are bytes left over");
+    }
+}

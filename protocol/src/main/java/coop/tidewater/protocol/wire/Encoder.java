@@ -1,0 +1,111 @@
+package coop.tidewater.protocol.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes the one canonical encoding that {@link Decoder} reads. */
+public final class Encoder {
+    static final VarHandle BIG_ENDIAN_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
+    private int size;
+
+    public Encoder() {
+        this(128);
+    }
+
+    public Encoder(int expectedBytes) {
+        buffer = new byte[expectedBytes];
+    }
+
+    public static int varintBytes(long value) {
+        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    public Encoder octet(int value) {
+        reserve(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        return octet(value ? 1 : 0);
+    }
+
+    /** A number from 0 to 2^63 - 1: seven bits a byte, lowest first, the top bit set on all but the last. */
+    public Encoder varint(long value) {
+        if (value < 0) {
+            throw new IllegalArgumentException("a varint cannot be negative: " + value);
+        }
+        long rest = value;
+        for (; rest >= 0x80; rest >>>= 7) {
+            octet((int) rest | 0x80);
+        }
+        return octet((int) rest);
+    }
+
+    public Encoder fixed64(long value) {
+        reserve(Long.BYTES);
+        BIG_ENDIAN_LONG.set(buffer, size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** Bytes whose length the reader already knows. */
+    public Encoder raw(byte[] bytes) {
+        return raw(bytes, 0, bytes.length);
+    }
+
+    public Encoder raw(byte[] bytes, int offset, int length) {
+        reserve(length);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Bytes behind their length. */
+    public Encoder bytes(byte[] bytes) {
+        return varint(bytes.length).raw(bytes);
+    }
+
+    public Encoder text(String text) {
+        return bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Elements behind their count, as in {@code out.list(seats, Seat::encode)}. */
+    public <T> Encoder list(Collection<T> elements, BiConsumer<? super T, Encoder> encode) {
+        varint(elements.size());
+        elements.forEach(element -> encode.accept(element, this));
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    /** The buffer itself, good up to {@link #size()} and until the next write. */
+    public byte[] buffer() {
+        return buffer;
+    }
+
+    /** Starts again, keeping the buffer. */
+    public Encoder clear() {
+        size = 0;
+        return this;
+    }
+
+    private void reserve(int bytes) {
+        if (bytes > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(size + bytes, 2 * buffer.length));
+        }
+    }
+}
