@@ -1,0 +1,108 @@
+package coop.tidewater.protocol.crypto;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import supranational.blst.BLST_ERROR;
+import supranational.blst.P1;
+import supranational.blst.P1_Affine;
+import supranational.blst.P2;
+import supranational.blst.P2_Affine;
+
+/** BLS12-381 signatures in G1, under the standard proof-of-possession ciphersuite. */
+public final class Bls {
+    public static final String SIGNATURE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+    public static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+    private static final int MAX_CACHED_KEYS = 8192;
+    private static final boolean LACKS_ADX = lacksAdx();
+
+    /** Parsing a key costs a hundred times as much as adding it to a sum, and a roster's keys come up in every block. */
+    private static final Map<BlsPublicKey, Optional<P2_Affine>> PARSED_KEYS = new ConcurrentHashMap<>();
+
+    private Bls() {}
+
+    /** The sum, or empty if there is nothing to add or a share is not on the curve. It is not yet known to be valid. */
+    public static Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
+        requireSupportedProcessor();
+        var sum = new P1();
+        for (BlsSignature share : shares) {
+            Optional<P1_Affine> point = parse(() -> new P1_Affine(share.bytes));
+            if (point.isEmpty()) {
+                return Optional.empty();
+            }
+            // Whether the point is in the group is checked once, on the sum, when that is verified.
+            sum.add(point.get());
+        }
+        return shares.isEmpty() ? Optional.empty() : Optional.of(BlsSignature.of(sum.compress()));
+    }
+
+    /** Whether all these keys signed the message. Sound only for keys whose possession has been proved. */
+    public static boolean verifies(List<BlsPublicKey> keys, Hash message, BlsSignature aggregate) {
+        requireSupportedProcessor();
+        var sum = new P2();
+        for (BlsPublicKey key : keys) {
+            Optional<P2_Affine> point = parsed(key);
+            if (point.isEmpty()) {
+                return false;
+            }
+            sum.add(point.get());
+        }
+        return !sum.is_inf() && holds(sum.to_affine(), message.bytes(), aggregate, SIGNATURE_SUITE);
+    }
+
+    public static boolean isPossessed(BlsPublicKey key, BlsSignature proof) {
+        requireSupportedProcessor();
+        return parsed(key)
+                .filter(point -> holds(point, key.bytes, proof, POSSESSION_SUITE))
+                .isPresent();
+    }
+
+    private static boolean holds(P2_Affine key, byte[] message, BlsSignature signature, String suite) {
+        return parse(() -> new P1_Affine(signature.bytes))
+                .filter(P1_Affine::in_group)
+                .filter(point -> point.core_verify(key, true, message, suite) == BLST_ERROR.BLST_SUCCESS)
+                .isPresent();
+    }
+
+    private static Optional<P2_Affine> parsed(BlsPublicKey key) {
+        if (PARSED_KEYS.size() >= MAX_CACHED_KEYS) {
+            PARSED_KEYS.clear();
+        }
+        return PARSED_KEYS.computeIfAbsent(
+                key, _ -> parse(() -> new P2_Affine(key.bytes)).filter(point -> point.in_group() && !point.is_inf()));
+    }
+
+    /** The library reports a bad encoding by a bare RuntimeException. */
+    private static <T> Optional<T> parse(Supplier<T> parser) {
+        try {
+            return Optional.of(parser.get());
+        } catch (RuntimeException badEncoding) {
+            return Optional.empty();
+        }
+    }
+
+    /** Without this check, the library would end the process with an illegal instruction. */
+    static void requireSupportedProcessor() {
+        if (LACKS_ADX) {
+            throw new UnsupportedOperationException(
+                    "this processor lacks the ADX instructions (Intel since 2015, AMD since 2017) that BLS needs");
+        }
+    }
+
+    private static boolean lacksAdx() {
+        if (!"amd64".equals(System.getProperty("os.arch"))) {
+            return false;
+        }
+        try (var lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+            return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(flags -> !flags.contains(" adx"));
+        } catch (IOException notLinux) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package coop.tidewater.protocol.crypto;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** Ed25519 in Amazon Corretto's native library. Where that does not load, everything works without it, more slowly. */
+final class Corretto {
+    private static final @Nullable Provider PROVIDER = load();
+    private static final ThreadLocal<Corretto> OF_THIS_THREAD = ThreadLocal.withInitial(Corretto::new);
+
+    private final KeyFactory keys;
+    private final java.security.Signature engine;
+
+    private Corretto() {
+        try {
+            keys = KeyFactory.getInstance("Ed25519", PROVIDER);
+            engine = java.security.Signature.getInstance("Ed25519", PROVIDER);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Corretto has no Ed25519", e);
+        }
+    }
+
+    private static @Nullable Provider load() {
+        System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
+        var provider = AmazonCorrettoCryptoProvider.INSTANCE;
+        return provider.getLoadingError() == null && provider.getService("KeyFactory", "Ed25519") != null
+                ? provider
+                : null;
+    }
+
+    static boolean isAvailable() {
+        return PROVIDER != null;
+    }
+
+    /** False also when Corretto is absent or cannot tell. */
+    static boolean verifies(byte[] key, byte[] message, byte[] signature) {
+        if (!isAvailable()) {
+            return false;
+        }
+        Corretto local = OF_THIS_THREAD.get();
+        try {
+            local.engine.initVerify(local.keys.generatePublic(new X509EncodedKeySpec(KeyFormats.x509(key))));
+            local.engine.update(message);
+            return local.engine.verify(signature);
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
+    static PrivateKey privateKey(byte[] seed) {
+        try {
+            return OF_THIS_THREAD.get().keys.generatePrivate(new PKCS8EncodedKeySpec(KeyFormats.pkcs8(seed)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("any 32 bytes are a private key", e);
+        }
+    }
+
+    static byte[] sign(PrivateKey key, byte[] message) {
+        java.security.Signature engine = OF_THIS_THREAD.get().engine;
+        try {
+            engine.initSign(key);
+            engine.update(message);
+            return engine.sign();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Corretto failed to sign", e);
+        }
+    }
+}
