@@ -1,0 +1,54 @@
+package coop.tidewater.lab.workload;
+
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** What clients do during one phase. Every {@link Kind} has an entry in {@code mix}. */
+public record Traffic(
+        Map<Kind, Double> mix,
+        Skews zipf,
+        int senders,
+        PostBytes postBytes,
+        double homeShare,
+        double readsPerAction,
+        double oldReads,
+        double confirm,
+        Retry retry,
+        Hostile hostile) {
+
+    public enum Kind {
+        TRANSFER,
+        FROM_TREASURY,
+        TO_TREASURY,
+        POST,
+        JOIN,
+        ROLE
+    }
+
+    /** Zipf exponents. */
+    public record Skews(double senders, double recipients, double spaces, double entryNodes) {}
+
+    /** The length of a post's body: log-normal, rounded and clamped. */
+    public record PostBytes(double median, double p99) {
+        public static final int MAX_BYTES = 16_384;
+        private static final double NORMAL_P99 = 2.3263478740408408;
+
+        public int draw(RandomGenerator random) {
+            double sigma = Math.log(p99 / median) / NORMAL_P99;
+            return Math.clamp(Math.round(median * StrictMath.exp(sigma * random.nextGaussian())), 1, MAX_BYTES);
+        }
+    }
+
+    public record Retry(double afterSeconds, int fanout, double giveUpSeconds) {}
+
+    /** For each item, the probability that an ordinary action triggers one. */
+    public record Hostile(double resubmit, double badSignature, double replay, double doubleSpend, double roleRace) {}
+
+    public double share(Kind kind) {
+        return mix.getOrDefault(kind, 0.0);
+    }
+
+    Traffic withSenders(int count) {
+        return new Traffic(mix, zipf, count, postBytes, homeShare, readsPerAction, oldReads, confirm, retry, hostile);
+    }
+}
