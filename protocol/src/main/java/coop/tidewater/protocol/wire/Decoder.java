@@ -46,6 +46,11 @@ public final class Decoder {
         return value == 1;
     }
 
+    /** One of a few constants, by its place among them. */
+    public <T> T choice(T[] constants) {
+        return constants[varint(constants.length - 1)];
+    }
+
     public long varint() {
         long value = 0;
         for (int shift = 0; shift < 63; shift += 7) {

@@ -37,6 +37,10 @@ public final class Encoder {
         return octet(value ? 1 : 0);
     }
 
+    public Encoder choice(Enum<?> constant) {
+        return varint(constant.ordinal());
+    }
+
     /** A number from 0 to 2^63 - 1: seven bits a byte, lowest first, the top bit set on all but the last. */
     public Encoder varint(long value) {
         if (value < 0) {

@@ -1,0 +1,61 @@
+package coop.tidewater.cli;
+
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code commons} command. It exits with 0 if it did what was asked, 1 if it could not, and 2 on bad usage. */
+@Command(
+        name = "commons",
+        description = "Commons Ledger: shared state that no single co-op controls.",
+        version = "Commons Ledger 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+        })
+public final class Commons {
+    private Commons() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Commons())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+    }
+
+    /** A subcommand fails by throwing: its message is all that the user sees, unless COMMONS_DEBUG is set. */
+    private static int report(Exception failure, CommandLine command) {
+        command.getErr().println("error: " + explain(failure));
+        if (System.getenv("COMMONS_DEBUG") != null) {
+            failure.printStackTrace(command.getErr());
+        }
+        command.getErr().flush();
+        return 1;
+    }
+
+    private static String explain(Throwable failure) {
+        Throwable cause = failure.getCause();
+        boolean onlyWraps = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        if (onlyWraps && cause != null) {
+            return explain(cause);
+        }
+        return switch (failure) {
+            case NoSuchFileException e -> "there is no file " + e.getFile();
+            case FileAlreadyExistsException e -> e.getFile() + " already exists";
+            case AccessDeniedException e -> "no permission to use " + e.getFile();
+            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+        };
+    }
+}

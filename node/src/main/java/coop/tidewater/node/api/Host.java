@@ -1,0 +1,17 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.event.Item;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the API needs of the node that it serves. Any thread may call these, and none of them blocks. */
+public interface Host {
+    NodeStatus status();
+
+    /** Offers checked actions for ordering. Those that there is no room for are given back, on any thread. */
+    void submit(List<Item> actions, Consumer<List<Item>> refused);
+
+    /** These actions have their receipts or can never have one, so they need not be sent again. */
+    void settle(List<Item> actions);
+}

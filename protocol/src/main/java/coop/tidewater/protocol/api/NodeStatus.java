@@ -1,0 +1,44 @@
+package coop.tidewater.protocol.api;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/**
+ * What a node says of itself. Nothing proves it.
+ *
+ * @param reason why it is not serving, or empty
+ * @param peers how many other nodes it is connected to
+ * @param round the highest round in its graph
+ */
+public record NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld) {
+    private static final int MAX_REASON_BYTES = 65_536;
+
+    public enum Phase {
+        STARTING,
+        CATCHING_UP,
+        SERVING,
+        HALTED
+    }
+
+    public NodeStatus {
+        round = Math.max(round, 0);
+    }
+
+    public boolean isServing() {
+        return phase == Phase.SERVING;
+    }
+
+    public static NodeStatus decode(Decoder in) {
+        return new NodeStatus(
+                in.varint(Integer.MAX_VALUE),
+                in.choice(Phase.values()),
+                in.text(MAX_REASON_BYTES),
+                in.varint(Integer.MAX_VALUE),
+                in.varint(),
+                in.varint(Integer.MAX_VALUE));
+    }
+
+    public void encode(Encoder out) {
+        out.varint(id).choice(phase).text(reason).varint(peers).varint(round).varint(eventsHeld);
+    }
+}
