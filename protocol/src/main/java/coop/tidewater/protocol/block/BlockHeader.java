@@ -77,7 +77,12 @@ public record BlockHeader(
     }
 
     public void encode(Encoder out) {
-        out.varint(height).varint(epoch).varint(round + 1).varint(position).varint(actionCount).varint(timeMillis);
+        out.varint(height)
+                .varint(epoch)
+                .varint(round + 1)
+                .varint(position)
+                .varint(actionCount)
+                .varint(timeMillis);
         previous.encode(out);
         actionsRoot.encode(out);
         bodyHash.encode(out);

@@ -18,7 +18,9 @@ public record Certificate(BitSet signers, BlsSignature aggregate) {
     public boolean certifies(Hash blockHash, Roster roster) {
         return hasSupermajorityOf(roster)
                 && Bls.verifies(
-                        signers.stream().mapToObj(signer -> roster.seat(signer).blockKey()).toList(),
+                        signers.stream()
+                                .mapToObj(signer -> roster.seat(signer).blockKey())
+                                .toList(),
                         blockHash,
                         aggregate);
     }

@@ -45,7 +45,8 @@ public final class BlsSecretKey {
     }
 
     private BlsSignature sign(byte[] message, String suite) {
-        return BlsSignature.of(new P1().hash_to(message, suite).sign_with(secret).compress());
+        return BlsSignature.of(
+                new P1().hash_to(message, suite).sign_with(secret).compress());
     }
 
     @Override

@@ -56,7 +56,12 @@ public record Hash(long first, long second, long third, long fourth) implements 
     }
 
     public byte[] bytes() {
-        return ByteBuffer.allocate(BYTES).putLong(first).putLong(second).putLong(third).putLong(fourth).array();
+        return ByteBuffer.allocate(BYTES)
+                .putLong(first)
+                .putLong(second)
+                .putLong(third)
+                .putLong(fourth)
+                .array();
     }
 
     @Override

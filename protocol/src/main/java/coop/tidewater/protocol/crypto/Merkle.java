@@ -34,7 +34,10 @@ public final class Merkle {
     public static Hash nodeHash(Hash left, Hash right) {
         ByteBuffer node = ByteBuffer.allocate(1 + 2 * Hash.BYTES).put(NODE_PREFIX);
         node.putLong(left.first()).putLong(left.second()).putLong(left.third()).putLong(left.fourth());
-        node.putLong(right.first()).putLong(right.second()).putLong(right.third()).putLong(right.fourth());
+        node.putLong(right.first())
+                .putLong(right.second())
+                .putLong(right.third())
+                .putLong(right.fourth());
         return Hash.of(node.array());
     }
 
