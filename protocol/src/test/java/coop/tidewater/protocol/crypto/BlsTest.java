@@ -1,0 +1,61 @@
+package coop.tidewater.protocol.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BlsTest {
+    private static final Hash BLOCK = Hash.of(new byte[] {1});
+
+    private final List<BlsSecretKey> signers =
+            Stream.generate(BlsSecretKey::generate).limit(4).toList();
+    private final List<BlsPublicKey> keys =
+            signers.stream().map(BlsSecretKey::publicKey).toList();
+    private final BlsSignature sum = Bls.aggregate(
+                    signers.stream().map(signer -> signer.sign(BLOCK)).toList())
+            .orElseThrow();
+
+    @Test
+    void aSumVerifiesForExactlyItsSignersAndMessage() {
+        assertThat(Bls.verifies(keys, BLOCK, sum)).isTrue();
+        assertThat(Bls.verifies(keys, Hash.ZERO, sum)).isFalse();
+        assertThat(Bls.verifies(keys.subList(0, 3), BLOCK, sum)).isFalse();
+    }
+
+    @Test
+    void aProofOfPossessionHoldsOnlyForItsKey() {
+        assertThat(Bls.isPossessed(keys.get(0), signers.get(0).provePossession()))
+                .isTrue();
+        assertThat(Bls.isPossessed(keys.get(1), signers.get(0).provePossession()))
+                .isFalse();
+    }
+
+    @Test
+    void thePointAtInfinitySignsNothing() {
+        var nobody = BlsPublicKey.fromHex("c0" + "00".repeat(95));
+        var nothing = BlsSignature.fromHex("c0" + "00".repeat(47));
+
+        assertThat(Bls.aggregate(List.of())).isEmpty();
+        assertThat(Bls.verifies(List.of(), BLOCK, nothing)).isFalse();
+        assertThat(Bls.verifies(List.of(nobody), BLOCK, nothing)).isFalse();
+        assertThat(Bls.verifies(keys, BLOCK, nothing)).isFalse();
+        assertThat(Bls.isPossessed(nobody, nothing)).isFalse();
+    }
+
+    @Test
+    void randomBytesAreRefusedWithoutAnException() {
+        var random = new Random(1);
+        var key = new byte[BlsPublicKey.BYTES];
+        var share = new byte[BlsSignature.BYTES];
+        for (int i = 0; i < 500; i++) {
+            random.nextBytes(key);
+            random.nextBytes(share);
+            assertThat(Bls.verifies(List.of(BlsPublicKey.of(key)), BLOCK, sum)).isFalse();
+            assertThat(Bls.aggregate(List.of(sum, BlsSignature.of(share))).filter(it -> Bls.verifies(keys, BLOCK, it)))
+                    .isEmpty();
+        }
+    }
+}
