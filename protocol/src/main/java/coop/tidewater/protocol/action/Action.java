@@ -1,0 +1,165 @@
+package coop.tidewater.protocol.action;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/**
+ * Something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
+ * bytes alone; whether that key speaks for the signer is decided at the action's place in the order.
+ *
+ * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} can be used once. They
+ * may be used in any order, and with gaps.
+ */
+public final class Action {
+    public static final int VERSION = 1;
+    public static final long NO_EXPIRY = 0;
+    public static final long MAX_NUMBER = (1L << 62) - 1;
+
+    private static final String DOMAIN = "commons/action/1";
+    private static final int NETWORK_TAG_BYTES = 4;
+
+    private final byte[] bytes;
+    private final Hash id;
+    private final long signer;
+    private final PublicKey key;
+    private final long number;
+    private final long expiryMillis;
+    private final Operation operation;
+
+    private Action(byte[] bytes) {
+        var in = new Decoder(bytes);
+        require(in.octet() == VERSION, "an action is not of version " + VERSION);
+        in.skip(NETWORK_TAG_BYTES);
+        this.signer = in.varint();
+        this.key = PublicKey.decode(in);
+        this.number = in.varint();
+        this.expiryMillis = in.varint();
+        this.operation = Operation.decode(in);
+        in.skip(Signature.BYTES);
+        in.finish();
+        require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
+        this.bytes = bytes;
+        this.id = Hash.of(bytes);
+    }
+
+    public static Action sign(Hash network, long signer, SigningKey key, long number, Operation operation) {
+        return sign(network, signer, key, number, NO_EXPIRY, operation);
+    }
+
+    public static Action sign(
+            Hash network, long signer, SigningKey key, long number, long expiryMillis, Operation operation) {
+        return create(network, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
+    }
+
+    /** For a key that is kept elsewhere: {@code sign} is given the message. */
+    public static Action create(
+            Hash network,
+            long signer,
+            PublicKey key,
+            long number,
+            long expiryMillis,
+            Operation operation,
+            Function<byte[], Signature> sign) {
+        var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
+        key.encode(out.varint(signer));
+        operation.encode(out.varint(number).varint(expiryMillis));
+        sign.apply(message(network, out.buffer(), out.size())).encode(out);
+        return of(out.toBytes());
+    }
+
+    /** Reads an action and keeps the array. It checks the form, not the signature. */
+    public static Action of(byte[] bytes) {
+        return new Action(bytes);
+    }
+
+    /** Reads an action behind its length. */
+    public static Action decode(Decoder in) {
+        return of(in.bytes(Item.MAX_BYTES));
+    }
+
+    public void encode(Encoder out) {
+        out.bytes(bytes);
+    }
+
+    /** Whether it names this network. The tag is only there for a clear error; the signature covers the whole id. */
+    public boolean isFor(Hash network) {
+        return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
+    }
+
+    public boolean verifies(Hash network) {
+        int signedBytes = bytes.length - Signature.BYTES;
+        var signature = Signature.of(Arrays.copyOfRange(bytes, signedBytes, bytes.length));
+        return isFor(network) && key.verifies(message(network, bytes, signedBytes), signature);
+    }
+
+    private static byte[] message(Hash network, byte[] content, int length) {
+        var out = new Encoder(1 + DOMAIN.length() + Hash.BYTES + length).text(DOMAIN);
+        network.encode(out);
+        return out.raw(content, 0, length).toBytes();
+    }
+
+    /** The hash of all of its bytes, signature included. */
+    public Hash id() {
+        return id;
+    }
+
+    /** The number of the account that it acts for. */
+    public long signer() {
+        return signer;
+    }
+
+    public PublicKey key() {
+        return key;
+    }
+
+    public long number() {
+        return number;
+    }
+
+    /** The latest block time at which it may be applied, or {@link #NO_EXPIRY}. */
+    public long expiryMillis() {
+        return expiryMillis;
+    }
+
+    public boolean hasExpiredAt(long timeMillis) {
+        return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
+    }
+
+    public Operation operation() {
+        return operation;
+    }
+
+    /** Not a copy: never change it. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public Item toItem() {
+        return new Item(bytes);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Action action && id.equals(action.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "action " + number + " of account " + signer + ": " + operation;
+    }
+}

@@ -1,0 +1,162 @@
+package coop.tidewater.protocol.action;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+
+/** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
+public sealed interface Operation {
+    void encode(Encoder out);
+
+    static Operation decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new Transfer(in.varint(), in.varint());
+            case 2 -> new Enrol(PublicKey.decode(in));
+            case 3 -> new RotateKey(PublicKey.decode(in));
+            case 4 -> new CreateSpace(in.text(Space.MAX_NAME_BYTES), in.flag());
+            case 5 -> new Invite(in.varint(), in.varint());
+            case 6 -> new Join(in.varint());
+            case 7 -> new Leave(in.varint());
+            case 8 -> new SetRole(in.varint(), in.varint(), Role.decode(in));
+            case 9 -> new Publish(in.varint(), in.bytes(Post.MAX_BODY_BYTES));
+            case 10 -> new Erase(in.varint());
+            case 11 -> new AppointSteward(PublicKey.decode(in));
+            case 12 -> new Propose(Change.decode(in));
+            case 13 -> new Approve(in.varint());
+            case 14 -> new Enact(in.varint());
+            default -> throw new MalformedException("there is no operation of kind " + kind);
+        };
+    }
+
+    record Transfer(long recipient, long amount) implements Operation {
+        public Transfer {
+            require(amount > 0, "a transfer moves at least one credit");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(1).varint(recipient).varint(amount);
+        }
+    }
+
+    /** A steward opens an account for a member of the steward's co-op. */
+    record Enrol(PublicKey key) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(2));
+        }
+    }
+
+    record RotateKey(PublicKey key) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(3));
+        }
+    }
+
+    /** The signer becomes the admin. A space that is not open is joined by invitation. */
+    record CreateSpace(String name, boolean open) implements Operation {
+        public CreateSpace {
+            Space.requireName(name);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(4).text(name).flag(open);
+        }
+    }
+
+    /** An admin or a moderator lets someone join. */
+    record Invite(long space, long member) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(5).varint(space).varint(member);
+        }
+    }
+
+    record Join(long space) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6).varint(space);
+        }
+    }
+
+    /** Leaves a space, or declines an invitation to it. */
+    record Leave(long space) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(7).varint(space);
+        }
+    }
+
+    /** An admin changes the role of someone who is in the space. */
+    record SetRole(long space, long member, Role role) implements Operation {
+        public SetRole {
+            require(role.isInSpace(), "the role to give is member, moderator or admin");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            role.encode(out.octet(8).varint(space).varint(member));
+        }
+    }
+
+    /** Posts to a space that the signer is in. */
+    record Publish(long space, byte[] body) implements Operation {
+        public Publish {
+            require(body.length >= 1 && body.length <= Post.MAX_BODY_BYTES, "a post has from 1 byte to 16 KiB");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(9).varint(space).bytes(body);
+        }
+    }
+
+    /** Removes the body of one of the signer's own posts. */
+    record Erase(long post) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(10).varint(post);
+        }
+    }
+
+    /** An operator opens an account for a steward of the operator's co-op. */
+    record AppointSteward(PublicKey key) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(11));
+        }
+    }
+
+    /** An operator proposes a change, and thereby approves it. */
+    record Propose(Change change) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            change.encode(out.octet(12));
+        }
+    }
+
+    record Approve(long proposal) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(13).varint(proposal);
+        }
+    }
+
+    /** Any operator carries out a proposal that a supermajority of the operators has approved. */
+    record Enact(long proposal) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(14).varint(proposal);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Optional;
+
+/** The block that a read reflects: a certified one, or the genesis, which has no certificate. */
+public record Anchor(BlockHeader header, Optional<Certificate> certificate) {
+    public static Anchor of(Genesis genesis) {
+        return new Anchor(genesis.header(), Optional.empty());
+    }
+
+    public static Anchor of(CertifiedHeader certified) {
+        return new Anchor(certified.header(), Optional.of(certified.certificate()));
+    }
+
+    public Optional<CertifiedHeader> certified() {
+        return certificate.map(signatures -> new CertifiedHeader(header, signatures));
+    }
+
+    /** Whether the network vouches for this block, given the roster of the block's epoch. */
+    public boolean holds(Genesis genesis, Roster roster) {
+        return certified()
+                .map(certified -> certified.holds(genesis.hash(), roster))
+                .orElseGet(() -> header.equals(genesis.header()));
+    }
+
+    public static Anchor decode(Decoder in) {
+        return new Anchor(BlockHeader.decode(in), in.flag() ? Optional.of(Certificate.decode(in)) : Optional.empty());
+    }
+
+    public void encode(Encoder out) {
+        header.encode(out);
+        out.flag(certificate.isPresent());
+        certificate.ifPresent(signatures -> signatures.encode(out));
+    }
+}

@@ -1,0 +1,47 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.function.Predicate;
+
+/**
+ * What an item in an event is. This depends on its bytes and the event's epoch alone, never on the state, so every node
+ * gets the same answer whenever it asks, and a node can always tell beforehand that an item is safe to put in its event.
+ */
+public sealed interface CheckedItem {
+    record Signed(Action action) implements CheckedItem {}
+
+    record ProvenFork(ForkProof proof) implements CheckedItem {}
+
+    /** A fork proof about another epoch. An honest node may carry one over the seam; it is ignored. */
+    record Outdated() implements CheckedItem {}
+
+    /** Malformed, or with a signature that does not hold. It convicts the creator of the event that holds it. */
+    record Forged() implements CheckedItem {}
+
+    static CheckedItem of(Item item, Hash network, Roster roster) {
+        return of(item, network, roster, action -> action.verifies(network));
+    }
+
+    /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
+    static CheckedItem of(Item item, Hash network, Roster roster, Predicate<Action> verifies) {
+        try {
+            if (!ForkProof.isOne(item)) {
+                Action action = Action.of(item.bytes());
+                return verifies.test(action) ? new Signed(action) : new Forged();
+            }
+            ForkProof proof = Decoder.whole(item.bytes(), ForkProof::decode);
+            if (proof.epoch() != roster.epoch()) {
+                return new Outdated();
+            }
+            return proof.holds(network, roster) ? new ProvenFork(proof) : new Forged();
+        } catch (MalformedException malformed) {
+            return new Forged();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+
+/**
+ * Proof that a node lied, which anyone can check with the roster of its epoch. Each kind needs the node's own signature
+ * on something that an honest node never signs, so an honest node cannot be framed.
+ */
+public sealed interface Evidence {
+    long epoch();
+
+    /** The liar's index in that epoch's roster. */
+    int creator();
+
+    boolean holds(Hash network, Roster roster);
+
+    void encode(Encoder out);
+
+    static Evidence decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new Fork(ForkProof.decode(in));
+            case 2 -> new Forgery(SignedHeader.decode(in), Payload.decode(in));
+            default -> throw new MalformedException("there is no evidence of kind " + kind);
+        };
+    }
+
+    record Fork(ForkProof proof) implements Evidence {
+        @Override
+        public long epoch() {
+            return proof.epoch();
+        }
+
+        @Override
+        public int creator() {
+            return proof.creator();
+        }
+
+        @Override
+        public boolean holds(Hash network, Roster roster) {
+            return proof.holds(network, roster);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            proof.encode(out.octet(1));
+        }
+    }
+
+    /** An event that holds a {@linkplain CheckedItem.Forged forged} item. */
+    record Forgery(SignedHeader event, Payload payload) implements Evidence {
+        @Override
+        public long epoch() {
+            return event.header().epoch();
+        }
+
+        @Override
+        public int creator() {
+            return event.header().slot().creator();
+        }
+
+        @Override
+        public boolean holds(Hash network, Roster roster) {
+            return epoch() == roster.epoch()
+                    && creator() < roster.size()
+                    && event.header().payloadHash().equals(payload.hash())
+                    && event.isSignedBy(roster.seat(creator()).nodeKey(), network)
+                    && payload.items().stream()
+                            .anyMatch(item -> CheckedItem.of(item, network, roster) instanceof CheckedItem.Forged);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            event.encode(out.octet(2));
+            payload.encode(out);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Takes the records out of a {@link StateProof} one by one, checking each. */
+final class ProofReader {
+    private final StateProof proof;
+    private final Iterator<StateProof.Leaf> leaves;
+    private boolean bodyRead;
+
+    ProofReader(StateProof proof, BlockHeader block) {
+        UnprovedException.check(proof.summary().root().equals(block.stateRoot()), "the proof is of another state");
+        this.proof = proof;
+        this.leaves = proof.leaves().iterator();
+    }
+
+    Optional<Account> account(long number) {
+        return next(proof.summary().accounts(), number, Account::decode);
+    }
+
+    Optional<Space> space(long number) {
+        return next(proof.summary().spaces(), number, Space::decode);
+    }
+
+    Optional<Governance> governance() {
+        return next(proof.summary().governance(), 0, Governance::decode);
+    }
+
+    Optional<WholePost> post(long number) {
+        return next(proof.summary().posts(), number, Post::decode).map(post -> {
+            UnprovedException.check(post.hasBody(proof.body()), "the body is not the post's");
+            bodyRead = true;
+            return new WholePost(number, post, proof.body());
+        });
+    }
+
+    void finish() {
+        UnprovedException.check(
+                !leaves.hasNext() && (bodyRead || proof.body().length == 0), "the proof holds more than was asked");
+    }
+
+    private <T> Optional<T> next(StateSummary.Extent array, long number, Function<Decoder, T> decode) {
+        if (number < 0 || number >= array.count()) {
+            return Optional.empty();
+        }
+        UnprovedException.check(leaves.hasNext(), "a record that exists is left out");
+        StateProof.Leaf leaf = leaves.next();
+        UnprovedException.check(
+                Merkle.verifies(Merkle.leafHash(leaf.record()), number, array.count(), leaf.path(), array.root()),
+                "a record's path does not lead to the root");
+        return Optional.of(Decoder.whole(leaf.record(), decode));
+    }
+}

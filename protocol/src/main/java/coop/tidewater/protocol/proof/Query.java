@@ -1,0 +1,102 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A read. Balances and roles are in accounts; a space's posts are read from the newest back, by {@link Post#previous()}. */
+public sealed interface Query<T> {
+    /**
+     * What the proof shows at this block, or empty if it shows that there is no such thing.
+     *
+     * @throws UnprovedException if it shows neither
+     */
+    Optional<T> open(StateProof proof, BlockHeader block);
+
+    void encode(Encoder out);
+
+    static Query<?> decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new OfAccount(in.varint());
+            case 2 -> new OfSpace(in.varint());
+            case 3 -> new OfPost(in.varint());
+            case 4 -> new OfNewestPost(in.varint());
+            case 5 -> new OfGovernance();
+            default -> throw new MalformedException("there is no query of kind " + kind);
+        };
+    }
+
+    private static <T> Optional<T> read(StateProof proof, BlockHeader block, Function<ProofReader, Optional<T>> read) {
+        var reader = new ProofReader(proof, block);
+        Optional<T> value = read.apply(reader);
+        reader.finish();
+        return value;
+    }
+
+    record OfAccount(long account) implements Query<Account> {
+        @Override
+        public Optional<Account> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.account(account));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(1).varint(account);
+        }
+    }
+
+    record OfSpace(long space) implements Query<Space> {
+        @Override
+        public Optional<Space> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.space(space));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(2).varint(space);
+        }
+    }
+
+    record OfPost(long post) implements Query<WholePost> {
+        @Override
+        public Optional<WholePost> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.post(post));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(3).varint(post);
+        }
+    }
+
+    record OfNewestPost(long space) implements Query<WholePost> {
+        @Override
+        public Optional<WholePost> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.space(space).flatMap(found -> reader.post(found.newestPost())));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(4).varint(space);
+        }
+    }
+
+    record OfGovernance() implements Query<Governance> {
+        @Override
+        public Optional<Governance> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, ProofReader::governance);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(5);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/** Proof, good for ever and offline, that an action has its final position and outcome. */
+public record Receipt(Inclusion inclusion, CertifiedHeader block) {
+    public Hash actionId() {
+        return inclusion.actionId();
+    }
+
+    public long position() {
+        return inclusion.position();
+    }
+
+    public Outcome outcome() {
+        return inclusion.outcome();
+    }
+
+    /** The whole check, given the roster of the block's epoch. The caller compares the action's id. */
+    public boolean holds(Hash network, Roster roster) {
+        return inclusion.isIn(block.header()) && block.holds(network, roster);
+    }
+
+    public static Receipt decode(Decoder in) {
+        return new Receipt(Inclusion.decode(in), CertifiedHeader.decode(in));
+    }
+
+    public void encode(Encoder out) {
+        inclusion.encode(out);
+        block.encode(out);
+    }
+}

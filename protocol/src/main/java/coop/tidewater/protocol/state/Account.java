@@ -1,0 +1,60 @@
+package coop.tidewater.protocol.state;
+
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Optional;
+
+/**
+ * A member, a treasury or an operator.
+ *
+ * @param key the one key that speaks for it now
+ * @param steward whether it may enrol members into its co-op
+ */
+public record Account(PublicKey key, int coop, boolean steward, long balance, UsedNumbers used, Roles roles)
+        implements StateRecord {
+    public static Account member(PublicKey key, int coop, long balance) {
+        return new Account(key, coop, false, balance, UsedNumbers.none(), Roles.NONE);
+    }
+
+    public static Account steward(PublicKey key, int coop, long balance) {
+        return new Account(key, coop, true, balance, UsedNumbers.none(), Roles.NONE);
+    }
+
+    public Optional<Role> roleIn(long space) {
+        return roles.in(space);
+    }
+
+    public boolean isIn(long space) {
+        return roleIn(space).filter(Role::isInSpace).isPresent();
+    }
+
+    public Account withKey(PublicKey newKey) {
+        return new Account(newKey, coop, steward, balance, used, roles);
+    }
+
+    public Account withBalance(long newBalance) {
+        return new Account(key, coop, steward, newBalance, used, roles);
+    }
+
+    public Account withRoles(Roles newRoles) {
+        return new Account(key, coop, steward, balance, used, newRoles);
+    }
+
+    public static Account decode(Decoder in) {
+        return new Account(
+                PublicKey.decode(in),
+                in.varint(Integer.MAX_VALUE),
+                in.flag(),
+                in.varint(),
+                UsedNumbers.decode(in),
+                Roles.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        key.encode(out);
+        used.encode(out.varint(coop).flag(steward).varint(balance));
+        roles.encode(out);
+    }
+}

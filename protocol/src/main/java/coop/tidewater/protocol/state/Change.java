@@ -1,0 +1,59 @@
+package coop.tidewater.protocol.state;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+
+/** What the operators can decide together. */
+public sealed interface Change {
+    void encode(Encoder out);
+
+    static Change decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new Admit(Candidate.decode(in));
+            case 2 -> new Remove(in.varint(Seat.MAX_ID));
+            case 3 -> new Replace(Candidate.decode(in));
+            case 4 -> new Issue(in.varint(), in.varint());
+            default -> throw new MalformedException("there is no change of kind " + kind);
+        };
+    }
+
+    /** Seats a new node, or one that was removed or suspended. */
+    record Admit(Candidate candidate) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            candidate.encode(out.octet(1));
+        }
+    }
+
+    record Remove(int seat) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(2).varint(seat);
+        }
+    }
+
+    /** Gives the seat with the candidate's id new keys or a new address. */
+    record Replace(Candidate candidate) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            candidate.encode(out.octet(3));
+        }
+    }
+
+    /** Creates credits. */
+    record Issue(long recipient, long amount) implements Change {
+        public Issue {
+            require(amount > 0, "an issue creates at least one credit");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(4).varint(recipient).varint(amount);
+        }
+    }
+}

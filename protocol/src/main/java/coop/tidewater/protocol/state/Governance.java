@@ -1,0 +1,81 @@
+package coop.tidewater.protocol.state;
+
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The one record that is about the network itself.
+ *
+ * @param roster of the epoch that the next block belongs to
+ * @param supply the sum of all balances; since it fits in 63 bits, no balance can overflow
+ * @param operators by ascending seat id, also of seats that have left
+ * @param proposalCount how many proposals were ever made
+ * @param lastSuspensionMillis when nodes were last suspended, or 0
+ */
+public record Governance(
+        Roster roster,
+        long supply,
+        List<Operator> operators,
+        long proposalCount,
+        List<Proposal> proposals,
+        List<Conviction> convictions,
+        long lastSuspensionMillis)
+        implements StateRecord {
+    /** No change and no suspension takes the roster below this. */
+    public static final int MIN_SEATS = 4;
+
+    /** The account through which a seat's operator key acts. */
+    public record Operator(int seat, long account) {
+        static Operator decode(Decoder in) {
+            return new Operator(in.varint(Seat.MAX_ID), in.varint());
+        }
+
+        void encode(Encoder out) {
+            out.varint(seat).varint(account);
+        }
+    }
+
+    /** A node key that is proved to have lied. The evidence is in the body of the block at {@code height}. */
+    public record Conviction(int seat, PublicKey nodeKey, long height, long timeMillis) {
+        static Conviction decode(Decoder in) {
+            return new Conviction(in.varint(Seat.MAX_ID), PublicKey.decode(in), in.varint(), in.varint());
+        }
+
+        void encode(Encoder out) {
+            nodeKey.encode(out.varint(seat));
+            out.varint(height).varint(timeMillis);
+        }
+    }
+
+    /** The account that this seat's operator signs as. */
+    public Optional<Long> operatorAccount(int seat) {
+        return operators.stream()
+                .filter(operator -> operator.seat() == seat)
+                .map(Operator::account)
+                .findFirst();
+    }
+
+    public static Governance decode(Decoder in) {
+        return new Governance(
+                Roster.decode(in),
+                in.varint(),
+                in.list(Seat.MAX_ID + 1, Operator::decode),
+                in.varint(),
+                in.list(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR, Proposal::decode),
+                in.list(Integer.MAX_VALUE, Conviction::decode),
+                in.varint());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        roster.encode(out);
+        out.varint(supply).list(operators, Operator::encode);
+        out.varint(proposalCount).list(proposals, Proposal::encode);
+        out.list(convictions, Conviction::encode).varint(lastSuspensionMillis);
+    }
+}

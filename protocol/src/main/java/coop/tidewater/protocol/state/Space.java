@@ -1,0 +1,59 @@
+package coop.tidewater.protocol.state;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/**
+ * A group. Who is in it is kept in the members' accounts; its posts are a chain that runs back from the newest.
+ *
+ * @param open whether anyone may join without an invitation
+ * @param members how many are in it, moderators and admins included
+ * @param newestPost a post's number, or {@link Post#NONE}
+ */
+public record Space(String name, boolean open, long members, long admins, long posts, long newestPost)
+        implements StateRecord {
+    public static final int MAX_NAME_BYTES = 100;
+
+    public static Space empty(String name, boolean open) {
+        requireName(name);
+        return new Space(name, open, 0, 0, 0, Post.NONE);
+    }
+
+    public static void requireName(String name) {
+        require(
+                name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES,
+                "a space's name is longer than " + MAX_NAME_BYTES + " bytes");
+    }
+
+    /** The space after someone's role in it has changed. */
+    public Space withRoleChange(Optional<Role> before, Optional<Role> after) {
+        long newMembers = members - countAsMember(before) + countAsMember(after);
+        long newAdmins = admins - countAsAdmin(before) + countAsAdmin(after);
+        return new Space(name, open, newMembers, newAdmins, posts, newestPost);
+    }
+
+    private static int countAsMember(Optional<Role> role) {
+        return role.filter(Role::isInSpace).isPresent() ? 1 : 0;
+    }
+
+    private static int countAsAdmin(Optional<Role> role) {
+        return role.equals(Optional.of(Role.ADMIN)) ? 1 : 0;
+    }
+
+    public Space withPost(long post) {
+        return new Space(name, open, members, admins, posts + 1, post);
+    }
+
+    public static Space decode(Decoder in) {
+        return new Space(in.text(MAX_NAME_BYTES), in.flag(), in.varint(), in.varint(), in.varint(), in.varint() - 1);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        out.text(name).flag(open).varint(members).varint(admins).varint(posts).varint(newestPost + 1);
+    }
+}

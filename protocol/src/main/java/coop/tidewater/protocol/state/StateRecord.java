@@ -1,0 +1,14 @@
+package coop.tidewater.protocol.state;
+
+import coop.tidewater.protocol.wire.Encoder;
+
+/** A leaf of the state: its encoding is what is hashed. */
+public sealed interface StateRecord permits Account, Space, Post, Governance {
+    void encode(Encoder out);
+
+    default byte[] bytes() {
+        var out = new Encoder();
+        encode(out);
+        return out.toBytes();
+    }
+}

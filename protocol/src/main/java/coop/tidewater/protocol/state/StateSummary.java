@@ -1,0 +1,41 @@
+package coop.tidewater.protocol.state;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/**
+ * The top of the state. Each kind of record is a dense array, numbered in order of creation, under an RFC 6962 tree. A
+ * record is absent exactly if its number is not below its array's count. The governance array holds one record.
+ */
+public record StateSummary(Extent accounts, Extent spaces, Extent posts, Extent governance) {
+    private static final String DOMAIN = "commons/state/1";
+
+    public record Extent(long count, Hash root) {
+        public static Extent decode(Decoder in) {
+            return new Extent(in.varint(), Hash.decode(in));
+        }
+
+        public void encode(Encoder out) {
+            root.encode(out.varint(count));
+        }
+    }
+
+    /** A block's state root. */
+    public Hash root() {
+        var out = new Encoder(192).text(DOMAIN);
+        encode(out);
+        return Hash.of(out);
+    }
+
+    public static StateSummary decode(Decoder in) {
+        return new StateSummary(Extent.decode(in), Extent.decode(in), Extent.decode(in), Extent.decode(in));
+    }
+
+    public void encode(Encoder out) {
+        accounts.encode(out);
+        spaces.encode(out);
+        posts.encode(out);
+        governance.encode(out);
+    }
+}
