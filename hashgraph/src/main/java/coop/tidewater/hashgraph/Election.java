@@ -1,0 +1,149 @@
+package coop.tidewater.hashgraph;
+
+import coop.tidewater.protocol.event.Event;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Which witnesses of one round are famous: the paper's {@code decideFame}. Each voter is heard once.
+ *
+ * <p>It opens when a witness two rounds later is held. A candidate that arrives after that is no ancestor of that
+ * witness, which therefore counts a supermajority against it. So latecomers are not famous, and need no entry.
+ */
+final class Election {
+    private final long round;
+    private final Rounds rounds;
+    private final int supermajority;
+    private final int coinPeriod;
+    private final List<Candidate> undecided = new ArrayList<>();
+    private final List<Vertex> famous = new ArrayList<>();
+
+    /**
+     * The creators whose votes are entered with the candidates. Only votes that are strongly seen are ever counted, so
+     * by invariant H1 there is at most one per creator and round, however many forks vote.
+     */
+    private final Ballots entered = new Ballots();
+
+    private record Candidate(Vertex witness, int creator, int forkNumber, Ballots yes) {}
+
+    private record Tally(int yes, int no) {
+        boolean majority() {
+            return yes >= no;
+        }
+
+        boolean reaches(int threshold) {
+            return Math.max(yes, no) >= threshold;
+        }
+    }
+
+    /** A set of creators for each voting round. */
+    private static final class Ballots {
+        private final List<BitSet> byDistance = new ArrayList<>(2);
+
+        BitSet at(int distance) {
+            while (byDistance.size() < distance) {
+                byDistance.add(new BitSet());
+            }
+            return byDistance.get(distance - 1);
+        }
+    }
+
+    Election(long round, Rounds rounds, int supermajority, int coinPeriod) {
+        this.round = round;
+        this.rounds = rounds;
+        this.supermajority = supermajority;
+        this.coinPeriod = coinPeriod;
+        for (Vertex witness : rounds.get(round).witnesses) {
+            undecided.add(new Candidate(witness, witness.event.creator(), witness.view.forkNumber(), new Ballots()));
+        }
+        for (long later = round + 2; later < rounds.end(); later++) {
+            rounds.get(later).witnesses.forEach(this::hear);
+        }
+    }
+
+    /** Lets a witness decide what it can. The witnesses that it descends from must have been heard. */
+    void hear(Vertex voter) {
+        int distance = (int) (voter.event.round() - round);
+        if (distance < 2 || isDecided()) {
+            return;
+        }
+        BitSet seen = voter.previous().stronglySeen().creators();
+        Invariant.H2.check(seen.cardinality() >= supermajority, voter);
+        enterVotes(distance - 1, seen);
+        if (!isCoinRound(distance)) {
+            undecided.removeIf(candidate -> decides(voter, distance, candidate));
+        }
+    }
+
+    boolean isDecided() {
+        return undecided.isEmpty();
+    }
+
+    /** The famous witnesses, by creator. Of a creator's famous forks, only that with the lowest hash. */
+    List<Vertex> judges() {
+        var judges = new TreeMap<Integer, Vertex>();
+        for (Vertex witness : famous) {
+            judges.merge(witness.event.creator(), witness, Election::lowerHash);
+        }
+        return List.copyOf(judges.values());
+    }
+
+    private void enterVotes(int distance, BitSet seen) {
+        seen.andNot(entered.at(distance));
+        entered.at(distance).or(seen);
+        for (int creator = seen.nextSetBit(0); creator >= 0; creator = seen.nextSetBit(creator + 1)) {
+            Vertex voter = rounds.get(round + distance).stronglySeenWitness(creator);
+            for (Candidate candidate : undecided) {
+                if (votesYes(voter, distance, candidate)) {
+                    candidate.yes().at(distance).set(creator);
+                }
+            }
+        }
+    }
+
+    private boolean votesYes(Vertex voter, int distance, Candidate candidate) {
+        if (distance == 1) {
+            return voter.previous().endorsed().contains(candidate.creator(), candidate.forkNumber());
+        }
+        Tally tally = tally(voter, distance, candidate);
+        return isCoinRound(distance) && !tally.reaches(supermajority) ? coin(voter.event) : tally.majority();
+    }
+
+    /**
+     * Every other witness of the voter's round strongly sees more of a supermajority than of the rest. So all vote as
+     * it does, and so does every later round.
+     */
+    private boolean decides(Vertex voter, int distance, Candidate candidate) {
+        Tally tally = tally(voter, distance, candidate);
+        if (!tally.reaches(supermajority)) {
+            return false;
+        }
+        if (tally.majority()) {
+            famous.add(candidate.witness());
+        }
+        return true;
+    }
+
+    private Tally tally(Vertex voter, int distance, Candidate candidate) {
+        BitSet votes = voter.previous().stronglySeen().creators();
+        int all = votes.cardinality();
+        votes.and(candidate.yes().at(distance - 1));
+        int yes = votes.cardinality();
+        return new Tally(yes, all - yes);
+    }
+
+    private boolean isCoinRound(int distance) {
+        return distance % coinPeriod == 0;
+    }
+
+    /** A middle bit of the hash. The paper takes it from the signature, but one event can be signed in two ways. */
+    private static boolean coin(Event voter) {
+        return (voter.hash().second() & 1) == 1;
+    }
+
+    private static Vertex lowerHash(Vertex one, Vertex other) {
+        return one.event.hash().compareTo(other.event.hash()) <= 0 ? one : other;
+    }
+}

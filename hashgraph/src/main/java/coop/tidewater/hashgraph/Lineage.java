@@ -1,0 +1,72 @@
+package coop.tidewater.hashgraph;
+
+import coop.tidewater.protocol.event.Event;
+import java.util.List;
+
+/** Works out what an event endorses and strongly sees, from its parents: the paper's {@code divideRounds}. */
+final class Lineage {
+    private final int rosterSize;
+    private final int creator;
+    private final long round;
+    private final List<View> parents;
+    private final Newest newest;
+
+    /** Of the parents, in their order, only those of {@code round} and the round before are given: no other matters. */
+    Lineage(int rosterSize, int creator, long round, List<View> parents) {
+        this.rosterSize = rosterSize;
+        this.creator = creator;
+        this.round = round;
+        this.parents = parents;
+        this.newest = new Newest(round, parents, rosterSize);
+    }
+
+    /** The first choice wins and the self-parent comes first, so an honest creator never changes its mind. */
+    Witnesses endorsed(long witnessRound) {
+        var endorsed = new Witnesses(rosterSize);
+        for (View parent : parents) {
+            if (parent.outlook().covers(witnessRound)) {
+                endorsed.fillFrom(parent.outlook().of(witnessRound).endorsed());
+            }
+        }
+        return endorsed;
+    }
+
+    /** It strongly sees what a supermajority of creators endorse in their newest events, and what a parent does. */
+    Sight sight(long witnessRound) {
+        Witnesses endorsed = endorsed(witnessRound);
+        List<Witnesses> endorsements = newest.endorsements(witnessRound, creator);
+        endorsements.add(endorsed);
+        Witnesses stronglySeen = Witnesses.commonTo(Rules.supermajorityOf(rosterSize), endorsements, rosterSize);
+        for (View parent : parents) {
+            if (parent.outlook().covers(witnessRound)) {
+                stronglySeen.fillFrom(parent.outlook().of(witnessRound).stronglySeen());
+            }
+        }
+        return new Sight(endorsed, stronglySeen);
+    }
+
+    /** Finishes the work for an event that is admitted. A witness endorses itself, whatever its parents do. */
+    View view(Event event, Sight own, Sight previous, ForkNumbers forkNumbers) {
+        int forkNumber = 0;
+        Witnesses endorsed = own.endorsed();
+        if (event.slot().isWitness()) {
+            forkNumber = forkNumbers.of(event.ref());
+            endorsed = new Witnesses(rosterSize);
+            endorsed.add(creator, forkNumber);
+            endorsed.fillFrom(own.endorsed());
+        }
+        var outlook = new Outlook(round, new Sight(endorsed, own.stronglySeen()), previous);
+        newest.setOwn(event.slot(), outlook);
+        return new View(outlook, newest, generation(), forkNumber);
+    }
+
+    private int generation() {
+        int generation = 0;
+        for (View parent : parents) {
+            if (parent.round() == round) {
+                generation = Math.max(generation, parent.generation() + 1);
+            }
+        }
+        return generation;
+    }
+}

@@ -1,0 +1,110 @@
+package coop.tidewater.hashgraph;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The events that a node holds of one round. Its lists are in order of arrival, so parents come first. */
+final class Round {
+    final Memo.Page page;
+    final List<Vertex> vertices = new ArrayList<>();
+    final List<Vertex> witnesses = new ArrayList<>();
+    final List<Vertex> unordered = new ArrayList<>();
+
+    /** A digest of the judges, once the round is decided. */
+    Hash verdict = Hash.ZERO;
+
+    private final int rosterSize;
+    private final Witnesses stronglySeen;
+
+    // The first event of each slot is in flat tables, by cell. Only forks need a hash table.
+    private @Nullable Event[] firstEvents = {};
+    private @Nullable Vertex[] firstVertices = {};
+    private final BitSet forkedCells = new BitSet(0);
+    private final Map<EventRef, Vertex> forks = new HashMap<>();
+    private final Map<WitnessName, Vertex> forkedWitnesses = new HashMap<>();
+
+    private record WitnessName(int creator, int forkNumber) {}
+
+    Round(int rosterSize, Memo.Page page) {
+        this.rosterSize = rosterSize;
+        this.page = page;
+        this.stronglySeen = new Witnesses(rosterSize);
+    }
+
+    void add(Vertex vertex) {
+        Event event = vertex.event;
+        vertices.add(vertex);
+        unordered.add(vertex);
+        if (event.slot().isWitness()) {
+            witnesses.add(vertex);
+        }
+        int cell = cellOf(event.ref().packedSlot());
+        if (cell >= firstEvents.length) {
+            int cells = Math.max(2 * firstEvents.length, (event.slot().index() + 2) * rosterSize);
+            firstEvents = Arrays.copyOf(firstEvents, cells);
+            firstVertices = Arrays.copyOf(firstVertices, cells);
+        }
+        if (firstEvents[cell] == null) {
+            firstEvents[cell] = event;
+            firstVertices[cell] = vertex;
+        } else {
+            forkedCells.set(cell);
+            forks.put(event.ref(), vertex);
+            if (event.slot().isWitness()) {
+                forkedWitnesses.put(new WitnessName(event.creator(), vertex.view.forkNumber()), vertex);
+            }
+        }
+    }
+
+    /** Checks that what one more event strongly sees of this round fits with what all the others do. */
+    void noteStronglySeen(Witnesses seen, Vertex seer) {
+        Invariant.H1.check(stronglySeen.agreesWith(seen), seer);
+        stronglySeen.fillFrom(seen);
+    }
+
+    /** The only witness of this creator that anything strongly sees. */
+    Vertex stronglySeenWitness(int creator) {
+        int forkNumber = stronglySeen.forkNumberOf(creator);
+        Vertex witness = firstVertices[creator];
+        if (witness != null && witness.view.forkNumber() != forkNumber) {
+            witness = forkedWitnesses.get(new WitnessName(creator, forkNumber));
+        }
+        if (witness == null) {
+            throw Invariant.H3.brokenAt("a witness of creator " + creator);
+        }
+        return witness;
+    }
+
+    @Nullable
+    Event first(long packedSlot) {
+        int cell = cellOf(packedSlot);
+        return cell < firstEvents.length ? firstEvents[cell] : null;
+    }
+
+    boolean isForked(long packedSlot) {
+        return first(packedSlot) != null && forkedCells.get(cellOf(packedSlot));
+    }
+
+    @Nullable
+    Vertex find(EventRef ref) {
+        Event first = first(ref.packedSlot());
+        if (first == null) {
+            return null;
+        }
+        return ref.equals(first.ref()) ? firstVertices[cellOf(ref.packedSlot())] : forks.get(ref);
+    }
+
+    private int cellOf(long packedSlot) {
+        int creator = Slot.creatorOf(packedSlot);
+        return creator < rosterSize ? Slot.indexOf(packedSlot) * rosterSize + creator : Integer.MAX_VALUE;
+    }
+}
