@@ -31,7 +31,8 @@ public final class Draws {
                 .mapToDouble(kind -> traffic.share(KINDS[kind]))
                 .toArray();
         senders = new Zipf(
-                Math.min(traffic.senders(), population.members()), traffic.zipf().senders());
+                Math.min(traffic.senders(), population.members()),
+                traffic.zipf().senders());
         recipients = new Zipf(population.members(), traffic.zipf().recipients());
         spaces = new Zipf(spaceCount, traffic.zipf().spaces());
         entryNodes = new Zipf(population.nodes(), traffic.zipf().entryNodes());
@@ -66,7 +67,9 @@ public final class Draws {
     public Intent.Post post(RandomGenerator random) {
         int space = spaces.draw(random);
         return new Intent.Post(
-                population.drawFromRoster(space, random), space, traffic.postBytes().draw(random));
+                population.drawFromRoster(space, random),
+                space,
+                traffic.postBytes().draw(random));
     }
 
     /** Where a request of this signer goes first. It knows nothing of faults. */

@@ -82,7 +82,8 @@ public record FaultPlan(List<Strike> strikes) {
     private static Stream<Integer> candidates(Fault.Pick pick, Population population, RandomGenerator random) {
         Stream<Integer> nodes = IntStream.range(0, population.nodes()).boxed();
         return switch (pick) {
-            case RANDOM -> Arrays.stream(Shuffles.of(population.nodes(), random)).boxed();
+            case RANDOM ->
+                Arrays.stream(Shuffles.of(population.nodes(), random)).boxed();
             case BUSIEST -> nodes.sorted(Comparator.comparingInt(node -> -population.homeMembers(node)));
             case SITE -> {
                 int[] turnOfSite = Shuffles.of(Sites.COUNT, random);

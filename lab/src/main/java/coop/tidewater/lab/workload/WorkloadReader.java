@@ -41,7 +41,8 @@ final class WorkloadReader {
         int coops = top.count("coops");
         Traffic traffic = traffic(top, top);
         List<Phase> phases = top.list(
-                "phases", phase -> new Phase(phase.positive("seconds"), phase.atLeastZero("rate"), traffic(phase, top)));
+                "phases",
+                phase -> new Phase(phase.positive("seconds"), phase.atLeastZero("rate"), traffic(phase, top)));
         top.require(!phases.isEmpty(), "phases", "must hold at least one phase");
         return new Workload(
                 top.text("name"),

@@ -43,7 +43,8 @@ class WorkloadTest {
             """)
     void anErrorNamesItsField(String original, String replacement, String message) throws IOException {
         String json = Files.readString(WORKLOADS.resolve("crashes.json")).replace(original, replacement);
-        String actual = assertThrows(WorkloadException.class, () -> Workload.parse(json)).toString();
+        String actual = assertThrows(WorkloadException.class, () -> Workload.parse(json))
+                .toString();
         assertTrue(actual.contains(message), actual);
     }
 
@@ -62,7 +63,8 @@ class WorkloadTest {
         assertEquals(List.of(200_000, 3_000, 300), List.of(scaled.members(), scaled.spaces(), scaled.coops()));
         assertEquals(5, scaled.stateGigabytes());
         assertEquals(new Workload.Batch(7.5, 0, 299, 2_000), scaled.batches().getFirst());
-        assertEquals(new Workload.Phase(60, 1_600, scaled.traffic()), scaled.phases().getFirst());
+        assertEquals(
+                new Workload.Phase(60, 1_600, scaled.traffic()), scaled.phases().getFirst());
         assertEquals(200_000, scaled.traffic().senders());
         assertEquals(90, scaled.longestGiveUpSeconds());
     }
@@ -81,7 +83,10 @@ class WorkloadTest {
     void postLengthsHaveTheirMedianAndTail() {
         Traffic.PostBytes bytes = new Traffic.PostBytes(120, 1100);
         SplittableRandom random = new SplittableRandom(1);
-        int[] lengths = IntStream.range(0, 100_000).map(_ -> bytes.draw(random)).sorted().toArray();
+        int[] lengths = IntStream.range(0, 100_000)
+                .map(_ -> bytes.draw(random))
+                .sorted()
+                .toArray();
         assertEquals(120, lengths[50_000], 3);
         assertEquals(1100, lengths[99_000], 50);
     }
@@ -103,7 +108,9 @@ class WorkloadTest {
     }
 
     private static List<Integer> counts(String name, int nodes) {
-        return plan(name, nodes).strikes().stream().map(strike -> strike.nodes().size()).toList();
+        return plan(name, nodes).strikes().stream()
+                .map(strike -> strike.nodes().size())
+                .toList();
     }
 
     private static FaultPlan plan(String name, int nodes) {

@@ -1,0 +1,22 @@
+package coop.tidewater.lab.check;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The promises found broken so far. Any thread may add to it. */
+public final class Findings {
+    private final Map<Promise, Violation> violations = new EnumMap<>(Promise.class);
+
+    public void add(Promise promise, String example) {
+        add(new Violation(promise, 1, List.of(example)));
+    }
+
+    public synchronized void add(Violation violation) {
+        violations.merge(violation.promise(), violation, Violation::plus);
+    }
+
+    public synchronized List<Violation> violations() {
+        return List.copyOf(violations.values());
+    }
+}

@@ -1,0 +1,18 @@
+package coop.tidewater.lab.check;
+
+/** What the ledger promises while fewer than a third of its nodes are faulty. */
+public enum Promise {
+    /** A receipted action is never lost or reordered. */
+    P1,
+    /** Every honest node applies the same order, and has the same state hash at every position. */
+    P2,
+    /** An action is applied at most once; bad signatures and replays are rejected. */
+    P3,
+    /** A client's reads never go backward in position. */
+    P4,
+    /** Without a supermajority connected, nothing is ordered. */
+    P5,
+    /** A fault costs time, never a right answer: every honest node serves again and reaches the final position. */
+    P6,
+    CREDITS_CONSERVED
+}
