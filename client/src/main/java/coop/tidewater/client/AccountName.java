@@ -1,0 +1,31 @@
+package coop.tidewater.client;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * An account's number as people see and type it: {@code 1042-76}. The last two digits are the check of ISO 7064
+ * MOD 97-10, as in an IBAN, which catches every single wrong digit and every swap of two neighbours.
+ */
+public final class AccountName {
+    private static final Pattern FORM = Pattern.compile("(0|[1-9][0-9]{0,9})-[0-9]{2}");
+
+    private AccountName() {}
+
+    public static String of(long account) {
+        return String.format(Locale.ROOT, "%d-%02d", account, 98 - account % 97 * 100 % 97);
+    }
+
+    public static long parse(String name) {
+        var form = FORM.matcher(name);
+        if (!form.matches()) {
+            throw new IllegalArgumentException(
+                    "'" + name + "' is not an account: write its number and two check digits, as in " + of(1042));
+        }
+        long account = Long.parseLong(form.group(1));
+        if (!of(account).equals(name)) {
+            throw new IllegalArgumentException("the account " + name + " is mistyped: its check digits do not fit");
+        }
+        return account;
+    }
+}

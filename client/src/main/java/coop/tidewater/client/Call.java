@@ -1,0 +1,36 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A request that waits for its answer.
+ *
+ * @param check takes the result out of an answer whose header is already verified, or throws if it is not proved
+ */
+record Call<T>(Request request, Function<Response, T> check, CompletableFuture<T> result, long startNanos) {
+    Call(Request request, Function<Response, T> check) {
+        this(request, check, new CompletableFuture<>(), System.nanoTime());
+    }
+
+    void answer(Response response) {
+        try {
+            if (response instanceof Problem problem) {
+                fail(problem);
+            } else {
+                result.complete(check.apply(response));
+            }
+        } catch (LedgerException e) {
+            result.completeExceptionally(e);
+        } catch (RuntimeException e) {
+            fail(new Problem(Problem.Code.FORGED, String.valueOf(e.getMessage())));
+        }
+    }
+
+    void fail(Problem problem) {
+        result.completeExceptionally(new LedgerException(problem));
+    }
+}

@@ -1,0 +1,66 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What each kind of response must show before it is believed. Its anchor has been verified already. */
+final class Checks {
+    private Checks() {}
+
+    static Receipt submitted(Action action, Response response) {
+        if (response instanceof Response.Closed closed) {
+            Standing standing = closed.standingOf(action);
+            throw switch (standing) {
+                case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
+                    new ActionClosedException(action, standing, closed.signer().position());
+                case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> LedgerException.forged("the action may still be applied");
+            };
+        }
+        return receipt(action.id(), response);
+    }
+
+    static Receipt receipt(Hash actionId, Response response) {
+        Receipt receipt = expect(Response.Receipted.class, response).receipt();
+        check(receipt.actionId().equals(actionId), "the receipt is another action's");
+        check(receipt.inclusion().isIn(receipt.block().header()), "the receipt's path does not lead to its block");
+        return receipt;
+    }
+
+    static <T> Reading<T> reading(Query<T> query, long minPosition, Response response) {
+        Answer answer = expect(Response.Value.class, response).answer();
+        check(answer.position() >= minPosition, "the answer is older than was asked");
+        return new Reading<>(answer.open(query), answer.anchor().header());
+    }
+
+    static List<Block> blocks(long fromHeight, Verifier verifier, Response response) {
+        var blocks = new ArrayList<Block>();
+        for (Block block : expect(Response.Blocks.class, response).blocks()) {
+            check(block.header().height() == fromHeight + blocks.size(), "the blocks are not those asked for");
+            check(block.hasItsBody(), "a block's body is not its own");
+            CertifiedHeader certified = verifier.verified(block.certified())
+                    .orElseThrow(() -> LedgerException.forged("a block's certificate does not hold"));
+            blocks.add(new Block(certified, block.body()));
+        }
+        return blocks;
+    }
+
+    static <R extends Response> R expect(Class<R> kind, Response response) {
+        check(kind.isInstance(response), "the response is of the wrong kind");
+        return kind.cast(response);
+    }
+
+    private static void check(boolean condition, String otherwise) {
+        if (!condition) {
+            throw LedgerException.forged(otherwise);
+        }
+    }
+}

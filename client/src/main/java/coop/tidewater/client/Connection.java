@@ -1,0 +1,218 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket to one node, from its opening until it is lost. Only its event loop touches it. */
+final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+    static final int MAX_OPEN_CALLS = 65_536;
+    static final int MAX_ANSWER_BYTES = 128 << 20;
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** An honest node answers every request, if only to say that it does not know, well within this. */
+    static final Duration SILENCE_TIMEOUT = Request.MAX_WAIT.plusSeconds(10);
+
+    /** So that a node that is down is not dialled once for every request. */
+    static final Duration REDIAL_DELAY = Duration.ofMillis(100);
+
+    private static final int MAX_HANDSHAKE_BYTES = 8192;
+
+    private final String node;
+    private final Verifier verifier;
+    private final Queue<Call<?>> unsent = new ArrayDeque<>();
+    private final SequencedMap<Long, Call<?>> sent = new LinkedHashMap<>();
+    private final Encoder message = new Encoder(1024);
+    private final Channel channel;
+    private final Future<?> watch;
+    private final long dialledNanos = System.nanoTime();
+
+    private boolean open;
+    private long nextTag;
+    private @Nullable Problem lost;
+    private @Nullable Anchor anchor;
+    private boolean anchorHolds;
+
+    Connection(InetSocketAddress address, Verifier verifier, EventLoop loop) {
+        this.node = address.getHostString() + ":" + address.getPort();
+        this.verifier = verifier;
+        this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
+        ChannelFuture dialling = dial(address, loop);
+        this.channel = dialling.channel();
+        dialling.addListener(done -> {
+            if (!done.isSuccess()) {
+                drop(Code.UNREACHABLE, String.valueOf(done.cause().getMessage()));
+            }
+        });
+    }
+
+    private ChannelFuture dial(InetSocketAddress address, EventLoop loop) {
+        String host =
+                address.getHostString().contains(":") ? "[" + address.getHostString() + "]" : address.getHostString();
+        var webSocket = WebSocketClientProtocolConfig.newBuilder()
+                .webSocketUri("ws://" + host + ":" + address.getPort() + "/v1/stream?rosters=" + verifier.rosterCount())
+                .maxFramePayloadLength(MAX_ANSWER_BYTES)
+                .handshakeTimeoutMillis(CONNECT_TIMEOUT.toMillis())
+                .withUTF8Validator(false)
+                .build();
+        return new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel fresh) {
+                        fresh.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
+                                        new WebSocketClientProtocolHandler(webSocket),
+                                        new WebSocketFrameAggregator(MAX_ANSWER_BYTES),
+                                        Connection.this);
+                    }
+                })
+                .connect(address);
+    }
+
+    boolean needsReplacing() {
+        return lost != null && System.nanoTime() - dialledNanos > REDIAL_DELAY.toNanos();
+    }
+
+    void add(Call<?> call) {
+        if (lost != null) {
+            call.fail(new Problem(Code.UNREACHABLE, lost.detail()));
+        } else if (unsent.size() + sent.size() >= MAX_OPEN_CALLS) {
+            call.fail(new Problem(Code.TOO_MANY, node + " has yet to answer " + MAX_OPEN_CALLS + " requests"));
+        } else {
+            unsent.add(call);
+        }
+    }
+
+    void flush() {
+        while (open && !unsent.isEmpty()) {
+            message.clear();
+            // Half the limit leaves room for the largest request to go in last.
+            while (!unsent.isEmpty() && message.size() < Request.MAX_MESSAGE_BYTES / 2) {
+                Call<?> call = unsent.remove();
+                call.request().encode(message.varint(nextTag));
+                sent.put(nextTag++, call);
+            }
+            var bytes = channel.alloc().buffer(message.size()).writeBytes(message.buffer(), 0, message.size());
+            channel.writeAndFlush(new BinaryWebSocketFrame(bytes), channel.voidPromise());
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE && lost == null) {
+            open = true;
+            flush();
+        } else if (event == ClientHandshakeStateEvent.HANDSHAKE_TIMEOUT) {
+            drop(Code.UNREACHABLE, "it does not answer");
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frames) {
+        try {
+            for (var in = new Decoder(ByteBufUtil.getBytes(frames.content())); in.remaining() > 0; ) {
+                receive(Frame.decode(in, anchor));
+            }
+        } catch (MalformedException e) {
+            drop(Code.FORGED, e.getMessage());
+        } catch (LedgerException e) {
+            drop(Code.FORGED, e.problem().detail());
+        }
+    }
+
+    private void receive(Frame frame) {
+        switch (frame) {
+            case Frame.Founding founding -> verifier.learn(founding.genesis());
+            case Frame.NextEpoch next -> verifier.learn(next.change());
+            case Frame.At at -> {
+                var verified = verifier.verified(at.anchor());
+                anchor = verified.orElse(at.anchor());
+                anchorHolds = verified.isPresent();
+            }
+            case Frame.Reply reply -> answer(reply.tag(), reply.response());
+        }
+    }
+
+    private void answer(long tag, Response response) {
+        Call<?> call = sent.remove(tag);
+        if (call == null) {
+            throw LedgerException.forged("it answered what was not asked");
+        }
+        if (response instanceof Response.Proved && !anchorHolds) {
+            call.fail(new Problem(Code.FORGED, "the block's certificate does not hold"));
+        } else {
+            call.answer(response);
+        }
+    }
+
+    private void dropIfSilent() {
+        var oldest = sent.firstEntry();
+        if (oldest != null && System.nanoTime() - oldest.getValue().startNanos() > SILENCE_TIMEOUT.toNanos()) {
+            drop(Code.OUTCOME_UNKNOWN, "it has not answered for " + SILENCE_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        drop(Code.OUTCOME_UNKNOWN, "the connection was lost");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        drop(Code.OUTCOME_UNKNOWN, String.valueOf(cause.getMessage()));
+    }
+
+    /** What was sent may yet take effect, so it fails with {@code code}; only what never left counts as refused. */
+    void drop(Code code, @Nullable String reason) {
+        if (lost != null) {
+            return;
+        }
+        var problem = new Problem(code, node + ": " + reason);
+        lost = problem;
+        open = false;
+        watch.cancel(false);
+        var _ = channel.close();
+        List.copyOf(sent.values()).forEach(call -> call.fail(problem));
+        List.copyOf(unsent).forEach(call -> call.fail(new Problem(Code.UNREACHABLE, problem.detail())));
+        sent.clear();
+        unsent.clear();
+    }
+}

@@ -1,0 +1,133 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Talks to one node, and believes nothing that it does not prove. Any thread may call it, with any number of requests
+ * open; they share one connection. It never tries twice: {@link LedgerClient} does.
+ *
+ * <p>Every future completes, with a result or a {@link LedgerException}, on a thread of the {@link Transport}: do not
+ * block there.
+ */
+public final class NodeClient implements AutoCloseable {
+    private final InetSocketAddress address;
+    private final Verifier verifier;
+    private final EventLoop loop;
+    private final long lingerNanos;
+    private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean sendPending = new AtomicBoolean();
+    private @Nullable Connection connection;
+    private boolean closed;
+
+    NodeClient(InetSocketAddress address, Verifier verifier, EventLoop loop, Duration linger) {
+        this.address = address;
+        this.verifier = verifier;
+        this.loop = loop;
+        this.lingerNanos = linger.toNanos();
+    }
+
+    public InetSocketAddress address() {
+        return address;
+    }
+
+    /** Waits for the action's receipt. It is always safe to submit the same action again, here or elsewhere. */
+    public CompletableFuture<Receipt> submit(Action action) {
+        return ask(new Request.Submit(action.toItem()), response -> Checks.submitted(action, response));
+    }
+
+    /** The receipt of an action that was applied lately. */
+    public CompletableFuture<Receipt> receipt(Hash actionId) {
+        return ask(new Request.FetchReceipt(actionId), response -> Checks.receipt(actionId, response));
+    }
+
+    public <T> CompletableFuture<Reading<T>> read(Query<T> query, long minPosition) {
+        return ask(new Request.Read(query, minPosition), response -> Checks.reading(query, minPosition, response));
+    }
+
+    /** Some consecutive blocks, or none if the node has none that high. The first block after the genesis is 1. */
+    public CompletableFuture<List<Block>> blocks(long fromHeight) {
+        return ask(new Request.Blocks(fromHeight), response -> Checks.blocks(fromHeight, verifier, response));
+    }
+
+    /** Not proved: it is for comparing nodes with each other. */
+    public CompletableFuture<Hash> stateHashAt(long position) {
+        return ask(
+                new Request.StateHashAt(position),
+                response -> Checks.expect(Response.StateHash.class, response).hash());
+    }
+
+    /** Not proved. */
+    public CompletableFuture<Response.Status> status() {
+        return ask(new Request.Status(), response -> Checks.expect(Response.Status.class, response));
+    }
+
+    private <T> CompletableFuture<T> ask(Request request, Function<Response, T> check) {
+        var call = new Call<>(request, check);
+        calls.add(call);
+        if (!sendPending.get() && !sendPending.getAndSet(true)) {
+            try {
+                var _ = loop.schedule(this::send, lingerNanos, TimeUnit.NANOSECONDS);
+            } catch (RejectedExecutionException e) {
+                failUnsent();
+            }
+        }
+        return call.result();
+    }
+
+    private void send() {
+        if (closed) {
+            failUnsent();
+            return;
+        }
+        sendPending.set(false);
+        if (connection == null || connection.needsReplacing()) {
+            connection = new Connection(address, verifier, loop);
+        }
+        // Only those that are here now: a failed call's owner may ask again at once, and must not keep this thread.
+        for (int count = calls.size(); count > 0; count--) {
+            connection.add(calls.remove());
+        }
+        connection.flush();
+    }
+
+    private void failUnsent() {
+        sendPending.set(false);
+        for (Call<?> call; (call = calls.poll()) != null; ) {
+            call.fail(new Problem(Code.UNREACHABLE, "the client is closed"));
+        }
+    }
+
+    /** Drops the connection for good, and fails the requests that are open on it. */
+    @Override
+    public void close() {
+        if (!loop.isShuttingDown()) {
+            loop.execute(() -> {
+                closed = true;
+                failUnsent();
+                if (connection != null) {
+                    connection.drop(Code.OUTCOME_UNKNOWN, "the client was closed");
+                }
+            });
+        }
+    }
+}

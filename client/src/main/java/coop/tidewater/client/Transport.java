@@ -1,0 +1,41 @@
+package coop.tidewater.client;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The threads that any number of {@link NodeClient}s share. Answers are verified, and futures completed, on them. */
+public final class Transport implements AutoCloseable {
+    private final EventLoopGroup threads;
+    private final Duration linger;
+
+    public Transport(int threadCount) {
+        this(threadCount, Duration.ZERO);
+    }
+
+    /** @param linger how long a request waits for others to share its message, which saves both ends system calls */
+    public Transport(int threadCount, Duration linger) {
+        this.threads = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("client", true), NioIoHandler.newFactory());
+        this.linger = linger;
+    }
+
+    /** Returns at once: the connection is made when it is first needed, and again whenever it has been lost. */
+    public NodeClient connect(InetSocketAddress address, Verifier verifier) {
+        return new NodeClient(address, verifier, threads.next(), linger);
+    }
+
+    ScheduledExecutorService timer() {
+        return threads.next();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

@@ -1,0 +1,122 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which blocks to believe, from the genesis hash alone. Share one between all connections to a network: a
+ * block's certificate is then checked once, however many nodes and answers name the block. It is thread-safe.
+ */
+public final class Verifier {
+    private static final int CACHED_BLOCKS = 4096;
+
+    private final Hash network;
+    private final List<EpochChange> changes = new CopyOnWriteArrayList<>();
+    private final AtomicReferenceArray<@Nullable Anchor> believed = new AtomicReferenceArray<>(CACHED_BLOCKS);
+    private volatile @Nullable Genesis genesis;
+
+    public Verifier(Hash network) {
+        this.network = network;
+    }
+
+    public Hash network() {
+        return network;
+    }
+
+    /** Empty until a node has sent it, which each does before its first proof. */
+    public Optional<Genesis> genesis() {
+        return Optional.ofNullable(genesis);
+    }
+
+    /** The chain from the genesis to the newest roster known. */
+    public List<EpochChange> epochChanges() {
+        return List.copyOf(changes);
+    }
+
+    int rosterCount() {
+        return genesis == null ? 0 : 1 + changes.size();
+    }
+
+    /** @throws LedgerException if it is not the genesis of this network */
+    public void learn(Genesis offered) {
+        if (!offered.hash().equals(network)) {
+            throw LedgerException.forged("the genesis is that of network " + offered.hash() + ", not " + network);
+        }
+        genesis = offered;
+    }
+
+    /**
+     * Ignores an epoch that is already known.
+     *
+     * @throws LedgerException if it does not follow from the last one known
+     */
+    public synchronized void learn(EpochChange change) {
+        if (change.next().epoch() < rosterCount()) {
+            return;
+        }
+        if (!roster(changes.size())
+                .filter(ending -> change.follows(network, ending))
+                .isPresent()) {
+            throw LedgerException.forged(
+                    "the roster of epoch " + change.next().epoch() + " was not certified by the one before");
+        }
+        changes.add(change);
+    }
+
+    /**
+     * The block, with a certificate that holds, or empty. That may be another node's certificate for the same header,
+     * so keep what this returns, not what was offered.
+     */
+    public Optional<Anchor> verified(Anchor offered) {
+        BlockHeader header = offered.header();
+        int slot = (int) (header.height() % CACHED_BLOCKS);
+        Anchor known = believed.get(slot);
+        if (known != null && known.header().equals(header)) {
+            return Optional.of(known);
+        }
+        if (!holds(offered)) {
+            return Optional.empty();
+        }
+        believed.set(slot, offered);
+        return Optional.of(offered);
+    }
+
+    public Optional<CertifiedHeader> verified(CertifiedHeader offered) {
+        return verified(Anchor.of(offered)).flatMap(Anchor::certified);
+    }
+
+    private boolean holds(Anchor anchor) {
+        Genesis founding = genesis;
+        return founding != null
+                && !isAfterItsEpoch(anchor.header())
+                && roster(anchor.header().epoch())
+                        .filter(roster -> anchor.holds(founding, roster))
+                        .isPresent();
+    }
+
+    /** A roster that has handed over has no more say, whatever has become of its keys. */
+    private boolean isAfterItsEpoch(BlockHeader header) {
+        return header.epoch() < changes.size()
+                && header.height()
+                        > changes.get((int) header.epoch()).lastBlock().header().height();
+    }
+
+    public Optional<Roster> roster(long epoch) {
+        if (epoch == 0) {
+            return genesis().map(Genesis::roster);
+        }
+        return epoch <= changes.size()
+                ? Optional.of(changes.get((int) epoch - 1).next())
+                : Optional.empty();
+    }
+}

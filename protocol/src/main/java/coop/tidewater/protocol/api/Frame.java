@@ -1,0 +1,58 @@
+package coop.tidewater.protocol.api;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece of what a node sends a client. Whatever a response needs for its check comes before it in the stream, so a
+ * client verifies as it reads, and never has to ask back.
+ */
+public sealed interface Frame {
+    void encode(Encoder out);
+
+    /** @param anchor that of the stream's last {@link At} frame */
+    static Frame decode(Decoder in, @Nullable Anchor anchor) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new Founding(Genesis.decode(in));
+            case 2 -> new NextEpoch(EpochChange.decode(in));
+            case 3 -> new At(Anchor.decode(in));
+            case 4 -> new Reply(in.varint(), Response.decode(in, anchor));
+            default -> throw new MalformedException("there is no frame of kind " + kind);
+        };
+    }
+
+    record Founding(Genesis genesis) implements Frame {
+        @Override
+        public void encode(Encoder out) {
+            genesis.encode(out.octet(1));
+        }
+    }
+
+    record NextEpoch(EpochChange change) implements Frame {
+        @Override
+        public void encode(Encoder out) {
+            change.encode(out.octet(2));
+        }
+    }
+
+    /** Names the block that the proofs after it hang from. */
+    record At(Anchor anchor) implements Frame {
+        @Override
+        public void encode(Encoder out) {
+            anchor.encode(out.octet(3));
+        }
+    }
+
+    record Reply(long tag, Response response) implements Frame {
+        @Override
+        public void encode(Encoder out) {
+            response.encode(out.octet(4).varint(tag));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package coop.tidewater.protocol.api;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** Turns responses into one client's stream of {@link Frame}s, sending each roster and each block's header only once. */
+public final class FrameWriter {
+    private final Genesis genesis;
+    private final LongFunction<EpochChange> endOfEpoch;
+    private long rostersKnown;
+    private long anchorHeight = -1;
+
+    /** @param rostersKnown how many epochs' rosters the client says that it holds, from the genesis on */
+    public FrameWriter(Genesis genesis, LongFunction<EpochChange> endOfEpoch, long rostersKnown) {
+        this.genesis = genesis;
+        this.endOfEpoch = endOfEpoch;
+        this.rostersKnown = rostersKnown;
+    }
+
+    public void write(long tag, Response response, Encoder out) {
+        if (response instanceof Response.Proved proved) {
+            name(proved.anchor(), out);
+        } else if (response instanceof Response.Blocks(List<Block> blocks) && !blocks.isEmpty()) {
+            sendRostersThrough(blocks.getLast().header().epoch(), out);
+        }
+        new Frame.Reply(tag, response).encode(out);
+    }
+
+    private void name(Anchor anchor, Encoder out) {
+        if (anchor.header().height() != anchorHeight) {
+            anchorHeight = anchor.header().height();
+            sendRostersThrough(anchor.header().epoch(), out);
+            new Frame.At(anchor).encode(out);
+        }
+    }
+
+    private void sendRostersThrough(long epoch, Encoder out) {
+        for (; rostersKnown <= epoch; rostersKnown++) {
+            Frame frame = rostersKnown == 0
+                    ? new Frame.Founding(genesis)
+                    : new Frame.NextEpoch(endOfEpoch.apply(rostersKnown - 1));
+            frame.encode(out);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.protocol.api;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Locale;
+
+/** Why a request got no answer. A problem is only one node's word: nothing proves it. */
+public record Problem(Code code, String detail) implements Response {
+    public static final int MAX_DETAIL_BYTES = 1024;
+    public static final int RETRY_AFTER_SECONDS = 1;
+
+    private static final int MAX_DETAIL_CHARS = MAX_DETAIL_BYTES / 3;
+
+    /** Encoded by its place in this list, so add only at the end. */
+    public enum Code {
+        MALFORMED(400, "The request is malformed"),
+        TOO_LARGE(413, "The request is too large"),
+        WRONG_NETWORK(400, "The action is for another network"),
+        BAD_SIGNATURE(400, "The action's signature is not valid"),
+        WRONG_KEY(403, "That key does not speak for that account"),
+        EXPIRED(410, "The action has expired"),
+        ALREADY_USED(409, "The action's number is already used"),
+        NOT_FOUND(404, "This node has no such thing"),
+        TOO_MANY(429, "Too many requests from this key or connection"),
+        OVERLOADED(503, "The node is overloaded"),
+        NOT_READY(503, "The node is not serving"),
+        BEHIND(503, "The node has not reached that position"),
+        OUTCOME_UNKNOWN(504, "The outcome is unknown"),
+        /** Found by a client, never sent by a node: there was no connection, so nothing was sent. */
+        UNREACHABLE(503, "The node cannot be reached"),
+        /** Found by a client, never sent by a node. */
+        FORGED(502, "The node's answer failed its checks");
+
+        private final int httpStatus;
+        private final String title;
+
+        Code(int httpStatus, String title) {
+            this.httpStatus = httpStatus;
+            this.title = title;
+        }
+
+        public int httpStatus() {
+            return httpStatus;
+        }
+
+        public String title() {
+            return title;
+        }
+
+        /** As in {@code outcome-unknown}. */
+        public String slug() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+
+        /** The node did not take this copy of the action. It says nothing of copies sent before, or to other nodes. */
+        public boolean isRefusal() {
+            return this != OUTCOME_UNKNOWN && this != FORGED && this != ALREADY_USED;
+        }
+
+        /** The same bytes may well succeed later, or at another node. */
+        public boolean isPassing() {
+            return httpStatus == 429 || httpStatus >= 500;
+        }
+    }
+
+    public Problem {
+        if (detail.length() > MAX_DETAIL_CHARS) {
+            detail = detail.substring(0, MAX_DETAIL_CHARS);
+        }
+    }
+
+    /** Why an action of this standing is not taken. */
+    public static Problem of(Standing standing, Action action) {
+        String number = "number " + action.number() + " of account " + action.signer();
+        return switch (standing) {
+            case NUMBER_USED -> new Problem(Code.ALREADY_USED, number + " was used, by this action or by another");
+            case NUMBER_RETIRED -> new Problem(Code.ALREADY_USED, number + " is retired, and may have been used");
+            case EXPIRED -> new Problem(Code.EXPIRED, "it was never applied, and never will be");
+            case UNKNOWN_SIGNER -> new Problem(Code.WRONG_KEY, "there is no account " + action.signer());
+            case WRONG_KEY -> new Problem(Code.WRONG_KEY, "account " + action.signer() + " has another key");
+            case OPEN -> throw new IllegalArgumentException("nothing is wrong with " + action);
+        };
+    }
+
+    static Problem decode(Decoder in) {
+        return new Problem(in.choice(Code.values()), in.text(MAX_DETAIL_BYTES));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        out.octet(0).choice(code).text(detail);
+    }
+
+    @Override
+    public String toString() {
+        return code.title() + ": " + detail;
+    }
+}

@@ -1,0 +1,94 @@
+package coop.tidewater.protocol.api;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a client can ask of a node. Each request gets exactly one {@link Response}, in no particular order. */
+public sealed interface Request {
+    /** The most that one WebSocket message, or one HTTP body, may hold. */
+    int MAX_MESSAGE_BYTES = 256 * 1024;
+
+    /** How long a node waits for an action's receipt before it says that the outcome is unknown. */
+    Duration MAX_WAIT = Duration.ofSeconds(30);
+
+    void encode(Encoder out);
+
+    static Request decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 1 -> new Submit(new Item(in.bytes(MAX_MESSAGE_BYTES)));
+            case 2 -> new FetchReceipt(Hash.decode(in));
+            case 3 -> new Read(Query.decode(in), in.varint());
+            case 4 -> new StateHashAt(in.varint());
+            case 5 -> new Blocks(in.varint());
+            case 6 -> new Status();
+            default -> throw new MalformedException("there is no request of kind " + kind);
+        };
+    }
+
+    /** The client chooses the tag, and finds it again on the response. */
+    record Tagged(long tag, Request request) {
+        public static List<Tagged> decodeAll(byte[] message) {
+            var requests = new ArrayList<Tagged>();
+            for (var in = new Decoder(message); in.remaining() > 0; ) {
+                requests.add(new Tagged(in.varint(), Request.decode(in)));
+            }
+            return requests;
+        }
+
+        public void encode(Encoder out) {
+            request.encode(out.varint(tag));
+        }
+    }
+
+    /** The action is left as bytes, so that a malformed one does not spoil the rest of its batch. */
+    record Submit(Item action) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            action.encode(out.octet(1));
+        }
+    }
+
+    record FetchReceipt(Hash actionId) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            actionId.encode(out.octet(2));
+        }
+    }
+
+    record Read(Query<?> query, long minPosition) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            query.encode(out.octet(3));
+            out.varint(minPosition);
+        }
+    }
+
+    record StateHashAt(long position) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(4).varint(position);
+        }
+    }
+
+    record Blocks(long fromHeight) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(5).varint(fromHeight);
+        }
+    }
+
+    record Status() implements Request {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6);
+        }
+    }
+}
