@@ -1,0 +1,137 @@
+package coop.tidewater.node.config;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's data, locked against a second process and tied to one seat of one network. */
+public final class DataFolder implements Closeable {
+    private static final String LOCK = "lock";
+    private static final String OWNER = "owner";
+    private static final String FOUNDED = "founded";
+    private static final String RESTORED = "restored";
+
+    /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
+    private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
+
+    private final Path folder;
+    private final FileChannel lock;
+
+    private DataFolder(Path folder, FileChannel lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    /**
+     * Says that the folder is empty because its network is new. Any other empty folder may have belonged to a node that
+     * signed something, and so must wait for a running network.
+     */
+    public static void found(Path folder, Hash network, int id) throws IOException {
+        if (Files.exists(folder.resolve(OWNER))) {
+            throw new SetupException(folder + " is already a node's data folder");
+        }
+        try (DataFolder data = open(folder, network, id)) {
+            data.write(FOUNDED, "This node has signed nothing yet.\n");
+        }
+    }
+
+    public static DataFolder open(Path folder, Hash network, int id) {
+        try {
+            DataFolder data = lock(Files.createDirectories(folder).toRealPath());
+            try {
+                data.claim("node " + id + " of network " + network);
+            } catch (IOException | SetupException e) {
+                data.close();
+                throw e;
+            }
+            return data;
+        } catch (IOException e) {
+            throw SetupException.cannot("use the data folder " + folder, e);
+        }
+    }
+
+    private static DataFolder lock(Path folder) throws IOException {
+        if (LOCKED_IN_THIS_PROCESS.add(folder)) {
+            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LOCK), CREATE, WRITE));
+            if (data.lock.tryLock() != null) {
+                return data;
+            }
+            data.close();
+        }
+        throw new SetupException("the data folder " + folder + " is locked: another node is running on it");
+    }
+
+    private void claim(String owner) throws IOException {
+        if (!has(OWNER)) {
+            write(OWNER, owner + "\n");
+            FolderDisk.syncFolder(folder.resolve(".."));
+        }
+        String found = Files.readString(folder.resolve(OWNER)).strip();
+        if (!found.equals(owner)) {
+            throw new SetupException("the data folder " + folder + " belongs to " + found + ", not to " + owner);
+        }
+    }
+
+    public Path events() {
+        return folder.resolve("events");
+    }
+
+    public Path ledger() {
+        return folder.resolve("ledger");
+    }
+
+    /** Whether the node may take it that the log holds the last thing that it signed. */
+    public boolean isOriginal(boolean holdsOwnEvent) {
+        return (holdsOwnEvent || has(FOUNDED)) && !has(RESTORED);
+    }
+
+    public void declareRestored() throws IOException {
+        write(RESTORED, "This folder may lack events that the node has signed.\n");
+    }
+
+    /** From here on the log speaks for itself. To be called before anyone has seen the event. */
+    public void ownEventIsDurable() throws IOException {
+        Files.deleteIfExists(folder.resolve(FOUNDED));
+        Files.deleteIfExists(folder.resolve(RESTORED));
+        FolderDisk.syncFolder(folder);
+    }
+
+    /** Keeps a damaged log for inspection, under the name that is returned. */
+    public Path setEventsAside() throws IOException {
+        return Files.move(events(), folder.resolve("events-damaged-" + System.currentTimeMillis()));
+    }
+
+    /** Leaves the reason for a halt where it outlasts the process. */
+    public void recordHalt(String reason) throws IOException {
+        write("halted", reason + "\n");
+    }
+
+    private boolean has(String name) {
+        return Files.exists(folder.resolve(name));
+    }
+
+    private void write(String name, String text) throws IOException {
+        Path draft = folder.resolve(name + ".new");
+        Files.deleteIfExists(draft);
+        Files.writeString(draft, text, CREATE, WRITE, SYNC);
+        Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        FolderDisk.syncFolder(folder);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+        LOCKED_IN_THIS_PROCESS.remove(folder);
+    }
+}

@@ -1,0 +1,38 @@
+package coop.tidewater.node.config;
+
+import coop.tidewater.protocol.Genesis;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Nodes on one machine: one genesis and one founding state, which they share, and a folder for each. */
+public record NetworkFolder(Path path) {
+    public Path genesisFile() {
+        return path.resolve("genesis");
+    }
+
+    public Path foundingState() {
+        return path.resolve("founding-state");
+    }
+
+    public NodeFolder node(int id) {
+        return new NodeFolder(path.resolve("node" + id));
+    }
+
+    /**
+     * Writes all that one node of a new network needs, but for the founding state itself.
+     *
+     * @param extra further settings of {@link NodeConfig} by name, which may also replace "founding-state"
+     */
+    public NodeFolder found(
+            Genesis genesis, int id, NodeKeys keys, Address api, Address listen, Map<String, String> extra)
+            throws IOException {
+        NodeFolder node = node(id);
+        DataFolder.found(node.data(), genesis.hash(), id);
+        keys.write(node.keyFile());
+        Files.write(genesisFile(), genesis.bytes());
+        node.configure(id, genesisFile(), foundingState(), api, listen, extra);
+        return node;
+    }
+}

@@ -1,0 +1,87 @@
+package coop.tidewater.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A file of {@code name = value} lines and {@code #} comments. Every complaint about it names the file and the line. */
+final class Settings {
+    private record Line(int number, String value) {}
+
+    private final Path file;
+    private final Map<String, Line> unread = new LinkedHashMap<>();
+
+    Settings(Path file) {
+        this.file = file;
+        List<String> lines;
+        try {
+            lines = Files.readAllLines(file);
+        } catch (IOException e) {
+            throw SetupException.cannot("read " + file + " as text", e);
+        }
+        for (int i = 0; i < lines.size(); i++) {
+            add(i + 1, lines.get(i).strip());
+        }
+    }
+
+    private void add(int number, String text) {
+        if (text.isEmpty() || text.startsWith("#")) {
+            return;
+        }
+        String[] sides = text.split("\\s*=\\s*", 2);
+        if (sides.length < 2 || sides[1].isEmpty()) {
+            throw complaint(number, "expected name = value");
+        }
+        if (unread.put(sides[0], new Line(number, sides[1])) != null) {
+            throw complaint(number, sides[0] + " is set twice");
+        }
+    }
+
+    /** @param parse throws IllegalArgumentException to say what is wrong with a value */
+    <T> Optional<T> optional(String name, Function<String, T> parse) {
+        return Optional.ofNullable(unread.remove(name)).map(line -> {
+            try {
+                return parse.apply(line.value());
+            } catch (IllegalArgumentException e) {
+                throw complaint(line.number(), name + ": " + e.getMessage());
+            }
+        });
+    }
+
+    <T> T required(String name, Function<String, T> parse) {
+        return optional(name, parse).orElseThrow(() -> new SetupException(file + ": " + name + " is not set"));
+    }
+
+    /** A relative path starts at the file's own folder. */
+    Path path(String name) {
+        return required(name, value -> file.toAbsolutePath().resolveSibling(value).normalize());
+    }
+
+    List<String> namesMatching(String pattern) {
+        return unread.keySet().stream().filter(name -> name.matches(pattern)).toList();
+    }
+
+    void rejectUnread() {
+        unread.forEach((name, line) -> {
+            throw complaint(line.number(), "there is no setting called " + name);
+        });
+    }
+
+    static Function<String, Integer> wholeNumber(int min, int max) {
+        return text -> {
+            if (!text.matches("-?\\d{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+                throw new IllegalArgumentException(text + " is not a whole number from " + min + " to " + max);
+            }
+            return Integer.parseInt(text);
+        };
+    }
+
+    private SetupException complaint(int line, String problem) {
+        return new SetupException(file + ", line " + line + ": " + problem);
+    }
+}

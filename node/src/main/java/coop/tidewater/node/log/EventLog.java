@@ -1,0 +1,188 @@
+package coop.tidewater.node.log;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that a node has admitted, in that order, in segments that are deleted once the ledger no longer needs
+ * them. It has no thread of its own: see {@link LogWriter}. After an exception it must be opened afresh.
+ */
+public final class EventLog {
+    public static final int SEGMENT_BYTES = 8 << 20;
+
+    private static final System.Logger LOG = System.getLogger(EventLog.class.getName());
+    private static final Comparator<Event> CHAIN_ORDER =
+            Comparator.comparingLong(Event::epoch).thenComparingLong(event -> event.ref().packedSlot());
+
+    private enum Kind {
+        OTHERS,
+        OWN,
+        /** Every segment begins with a copy of the node's newest event, so that trimming never takes that away. */
+        OWN_COPY
+    }
+
+    private static final class Segment {
+        final long file;
+        long highestEpoch = -1;
+        long highestRound;
+
+        Segment(long file) {
+            this.file = file;
+        }
+
+        boolean isBelow(long epoch, long round) {
+            return highestEpoch < epoch || (highestEpoch == epoch && highestRound < round);
+        }
+    }
+
+    private final Disk disk;
+    private final int segmentBytes;
+    private final RandomGenerator salts;
+    private final Deque<Segment> segments = new ArrayDeque<>();
+    private final Encoder unsynced = new Encoder();
+    private Dictionary dictionary = new Dictionary();
+    private long salt;
+    private int syncedBytes;
+    private @Nullable Event ownNewest;
+
+    private EventLog(Disk disk, int segmentBytes, RandomGenerator salts) {
+        this.disk = disk;
+        this.segmentBytes = segmentBytes;
+        this.salts = salts;
+    }
+
+    /** Gives every event on the disk to {@code recovered}, in the order of appending, and makes sure it is durable. */
+    public static EventLog open(
+            Disk disk, Hash network, int segmentBytes, RandomGenerator salts, Consumer<Event> recovered)
+            throws IOException {
+        var log = new EventLog(disk, segmentBytes, salts);
+        List<Long> files = disk.files();
+        for (long file : files) {
+            log.recover(file, file == files.getLast(), network, recovered);
+        }
+        log.beginSegment();
+        return log;
+    }
+
+    /** @param own whether this node signed it */
+    public void append(Event event, boolean own) throws IOException {
+        write(event, own ? Kind.OWN : Kind.OTHERS);
+        if (syncedBytes + unsynced.size() >= segmentBytes) {
+            sync();
+            beginSegment();
+        }
+    }
+
+    /** Makes all that was appended durable. */
+    public void sync() throws IOException {
+        if (unsynced.size() > 0) {
+            appendDurably(Frames.frame(salt, syncedBytes, unsynced));
+            unsynced.clear();
+        }
+    }
+
+    /** Allows the events of earlier epochs, and those below this round, to be forgotten. */
+    public void trim(long epoch, long round) throws IOException {
+        while (segments.size() > 1 && segments.getFirst().isBelow(epoch, round)) {
+            disk.delete(segments.removeFirst().file);
+        }
+    }
+
+    /** The highest event that this node has signed. It is never trimmed. */
+    public @Nullable Event ownNewest() {
+        return ownNewest;
+    }
+
+    private void write(Event event, Kind kind) {
+        dictionary.write(event, unsynced.choice(kind));
+        note(event, kind);
+    }
+
+    private void note(Event event, Kind kind) {
+        Segment segment = segments.getLast();
+        if (segment.isBelow(event.epoch(), event.round())) {
+            segment.highestEpoch = event.epoch();
+            segment.highestRound = event.round();
+        }
+        // An older event of its own may come back from a peer, and must not pass for the newest.
+        if (kind != Kind.OTHERS && (ownNewest == null || CHAIN_ORDER.compare(event, ownNewest) > 0)) {
+            ownNewest = event;
+        }
+    }
+
+    private void beginSegment() throws IOException {
+        segments.add(new Segment(segments.isEmpty() ? 0 : segments.getLast().file + 1));
+        dictionary = new Dictionary();
+        salt = salts.nextLong();
+        syncedBytes = 0;
+        disk.create(segments.getLast().file);
+        appendDurably(Frames.header(salt));
+        if (ownNewest != null) {
+            write(ownNewest, Kind.OWN_COPY);
+            sync();
+        }
+    }
+
+    private void appendDurably(byte[] bytes) throws IOException {
+        long file = segments.getLast().file;
+        disk.append(file, bytes, bytes.length);
+        disk.sync(file);
+        syncedBytes += bytes.length;
+    }
+
+    private void recover(long file, boolean isLast, Hash network, Consumer<Event> recovered) throws IOException {
+        String name = disk.nameOf(file);
+        if (!segments.isEmpty() && file != segments.getLast().file + 1) {
+            throw new CorruptLogException(disk.nameOf(file - 1), "is missing");
+        }
+        byte[] bytes = disk.read(file);
+        Frames.Contents contents = Frames.read(bytes, name);
+        boolean isTorn = contents.wholeBytes() < Math.max(bytes.length, Frames.HEADER_BYTES);
+        if (isTorn && !isLast) {
+            throw new CorruptLogException(name, "is damaged in the frame at byte " + contents.wholeBytes());
+        }
+        if (isTorn) {
+            LOG.log(INFO, name + " ends in a write that a crash cut short; dropping it");
+        }
+        if (contents.wholeBytes() == 0) {
+            disk.delete(file);
+            return;
+        }
+        if (isLast) {
+            disk.truncate(file, contents.wholeBytes());
+        }
+        segments.add(new Segment(file));
+        try {
+            replay(contents.bodies(), network, recovered);
+        } catch (MalformedException e) {
+            throw new CorruptLogException(name, "holds an unreadable event: " + e.getMessage());
+        }
+    }
+
+    private void replay(List<Decoder> frames, Hash network, Consumer<Event> recovered) {
+        dictionary = new Dictionary();
+        for (Decoder frame : frames) {
+            while (frame.remaining() > 0) {
+                Kind kind = frame.choice(Kind.values());
+                Event event = dictionary.read(frame, network);
+                if (kind != Kind.OWN_COPY || ownNewest == null) {
+                    recovered.accept(event);
+                }
+                note(event, kind);
+            }
+        }
+    }
+}
