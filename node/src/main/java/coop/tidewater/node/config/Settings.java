@@ -59,7 +59,8 @@ final class Settings {
 
     /** A relative path starts at the file's own folder. */
     Path path(String name) {
-        return required(name, value -> file.toAbsolutePath().resolveSibling(value).normalize());
+        return required(
+                name, value -> file.toAbsolutePath().resolveSibling(value).normalize());
     }
 
     List<String> namesMatching(String pattern) {

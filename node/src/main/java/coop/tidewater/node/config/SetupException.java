@@ -19,13 +19,12 @@ public final class SetupException extends RuntimeException {
 
     /** @param attempt what could not be done, such as "read the genesis /etc/genesis" */
     public static SetupException cannot(String attempt, IOException cause) {
-        String reason =
-                switch (cause) {
-                    case NoSuchFileException _ -> "there is no such file";
-                    case AccessDeniedException _ -> "permission denied";
-                    case FileAlreadyExistsException _ -> "a file of that name is in the way";
-                    default -> cause.getMessage();
-                };
+        String reason = switch (cause) {
+            case NoSuchFileException _ -> "there is no such file";
+            case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException _ -> "a file of that name is in the way";
+            default -> cause.getMessage();
+        };
         return new SetupException("cannot " + attempt + ": " + reason, cause);
     }
 }
