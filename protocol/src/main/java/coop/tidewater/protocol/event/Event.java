@@ -29,9 +29,32 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
     }
 
     public static Hash hashOf(List<EventRef> parents) {
+        return hashOf(slotsOf(parents), fingerprintOf(parents));
+    }
+
+    /** Made in two steps, so that a signature vouches for the parents' slots before their hashes are known. */
+    public static Hash hashOf(long[] parentSlots, Hash fingerprint) {
+        Encoder out = SCRATCH.get().clear();
+        for (long slot : parentSlots) {
+            out.fixed64(slot);
+        }
+        fingerprint.encode(out);
+        return Hash.of(out);
+    }
+
+    public static long[] slotsOf(List<EventRef> parents) {
+        var slots = new long[parents.size()];
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = parents.get(i).packedSlot();
+        }
+        return slots;
+    }
+
+    /** One hash over all the parents' hashes. */
+    public static Hash fingerprintOf(List<EventRef> parents) {
         Encoder out = SCRATCH.get().clear();
         for (EventRef parent : parents) {
-            parent.hash().encode(out.fixed64(parent.packedSlot()));
+            parent.hash().encode(out);
         }
         return Hash.of(out);
     }

@@ -1,0 +1,18 @@
+package coop.tidewater.node.core;
+
+/** A token bucket that may be overdrawn once, so that nothing is too large ever to pass. */
+final class Allowance {
+    private double balance = Double.POSITIVE_INFINITY;
+    private long refilledMillis;
+
+    /** Adds what has accrued, and returns the balance. */
+    double refill(long nowMillis, double perSecond, double most) {
+        balance = Math.min(most, balance + (nowMillis - refilledMillis) * perSecond / 1000);
+        refilledMillis = nowMillis;
+        return balance;
+    }
+
+    void spend(double amount) {
+        balance -= amount;
+    }
+}

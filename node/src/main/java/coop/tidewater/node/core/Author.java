@@ -1,0 +1,185 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.Draft;
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes this node's events: it decides when, and on which parents. */
+final class Author {
+    /** How often to look again whether an event would be of use. */
+    private static final int LOOK_MILLIS = 5;
+
+    /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
+    private static final int BUSY_ROUNDS = 4;
+
+    /** The pace while rounds are decided but not certified: more of them would only fill memory. */
+    private static final int CRAWL_MILLIS = 5_000;
+
+    private static final int MAX_UNCERTIFIED_ROUNDS = 25;
+
+    private final Context context;
+    private final Roster roster;
+    private final Pace pace;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Gate gate;
+    private final Chain chain;
+    private final Outbox outbox;
+    private final Consumer<Event> publish;
+    private final int self;
+
+    /** For each creator, the newest slot that an own event has named. */
+    private final long[] namedSlots;
+
+    private @Nullable EventRef newest;
+    private @Nullable Event unsynced;
+    private long syncMark;
+    private long createdMillis = Long.MIN_VALUE / 2;
+    private long lookMillis;
+    private long busyUntilRound;
+    private int endorsed;
+    private int partner = -1;
+
+    Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
+        this.context = parts.context();
+        this.roster = parts.roster();
+        this.pace = parts.pace();
+        this.graph = parts.graph();
+        this.tips = parts.tips();
+        this.chain = parts.chain();
+        this.outbox = parts.outbox();
+        this.gate = gate;
+        this.newest = newest;
+        this.publish = publish;
+        this.self = roster.creatorOf(context.self());
+        this.namedSlots = new long[roster.size()];
+        Arrays.fill(namedSlots, -1);
+    }
+
+    /** Older tips are not named, so that every receiver still holds what it needs to complete a bare sketch. */
+    static int oldestParentRounds(int depth) {
+        return Math.max(2, depth / 2);
+    }
+
+    /** The round of this node's newest event, or -1. */
+    long round() {
+        return newest == null ? -1 : newest.round();
+    }
+
+    void hurryThrough(long round) {
+        busyUntilRound = Math.max(busyUntilRound, round + BUSY_ROUNDS);
+    }
+
+    /** In the paper's gossip, the end of a sync is the moment for an event, and the partner its other parent. */
+    void syncedWith(int creator) {
+        partner = creator;
+    }
+
+    /** An event under this node's key has been admitted, which the node did not just make or read from its log. */
+    void sawOwn(EventRef own) {
+        if (!gate.isPassed()) {
+            gate.sawOwn(own);
+            newest = newest == null || own.packedSlot() > newest.packedSlot() ? own : newest;
+        } else if (gate.wasPassedBy(own.round())
+                && (newest == null || own.packedSlot() > newest.packedSlot() || graph.isForked(own.packedSlot()))) {
+            context.effects().halt("another copy of this node has signed " + own + ", or this disk is an old one");
+        }
+    }
+
+    long tick(boolean isCurrent) {
+        long now = context.nowMillis();
+        if (unsynced != null) {
+            if (!context.durability().covers(syncMark)) {
+                return Long.MAX_VALUE;
+            }
+            // Only now may anyone see it, or a crash could make this node sign the slot again.
+            publish.accept(unsynced);
+            unsynced = null;
+        }
+        boolean isBusy = graph.decidedRound() < busyUntilRound || outbox.hasPayload() || !gate.isPassed();
+        boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
+        long earliest =
+                createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eagerMillis() : pace.heartbeatMillis());
+        if (pace.gossip() == Pace.Gossip.SYNC && !isCrawling) {
+            if (partner >= 0) {
+                createIfOfUse(true, isCurrent);
+            }
+            partner = -1;
+            return Long.MAX_VALUE;
+        }
+        if (now >= earliest && now >= lookMillis) {
+            boolean isDue = now >= createdMillis + pace.eventMillis();
+            createIfOfUse(isDue, isCurrent);
+            lookMillis = now + (unsynced == null && isDue ? pace.eventMillis() / 4 + 1 : LOOK_MILLIS);
+        }
+        return unsynced != null ? Long.MAX_VALUE : Math.max(earliest, lookMillis);
+    }
+
+    private void createIfOfUse(boolean isDue, boolean isCurrent) {
+        Event selfParent = newest == null ? null : graph.find(newest);
+        boolean isFree = newest == null || newest.index() + 1 < Limits.FREE_EVENTS_PER_ROUND;
+        List<EventRef> parents = parents(selfParent, isFree ? pace.maxOtherParents() : roster.size());
+        Draft draft = graph.draft(self, parents);
+        boolean advances = draft.round() > round();
+        // Without its self-parent an event could endorse differently, unless their rounds are two apart.
+        boolean isSound = selfParent != null || newest == null || draft.round() >= round() + 2;
+        // A stall must stop the graph, but no event that would help the round may be held back.
+        boolean isOfUse = isFree || advances || draft.endorsesMore();
+        boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
+        int index = advances || newest == null ? 0 : newest.index() + 1;
+        boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
+        if (isSound && isOfUse && isValid && (isDue || isStep) && gate.admits(draft.round())) {
+            endorsed = draft.endorsed();
+            boolean mayCarry =
+                    isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
+            create(new Slot(self, draft.round(), index), parents, mayCarry);
+        }
+    }
+
+    /** The self-parent, then every tip that is news since the last own event. */
+    private List<EventRef> parents(@Nullable Event selfParent, int maxOthers) {
+        long oldestRound = Math.max(graph.floor(), graph.highestRound() - oldestParentRounds(context.depth()));
+        List<EventRef> parents = new ArrayList<>();
+        for (int creator = 0; creator < roster.size(); creator++) {
+            Event tip = tips.of(creator);
+            boolean isNews = tip != null && tip.ref().packedSlot() > namedSlots[creator] && tip.round() >= oldestRound;
+            if (tip != null && isNews && creator != self && !tips.isForker(creator)) {
+                parents.add(tip.ref());
+            }
+        }
+        if (parents.size() > maxOthers) {
+            parents.sort(Comparator.comparingLong(tip -> tip.creator() == partner ? -2 : namedSlots[tip.creator()]));
+            parents = new ArrayList<>(parents.subList(0, maxOthers));
+            parents.sort(Comparator.comparingInt(EventRef::creator));
+        }
+        if (selfParent != null) {
+            parents.addFirst(selfParent.ref());
+        }
+        return parents;
+    }
+
+    private void create(Slot slot, List<EventRef> parents, boolean mayCarry) {
+        Payload payload = mayCarry ? outbox.take(Limits.maxPayloadBytes(roster.size()), slot.round()) : Payload.EMPTY;
+        long timeMillis = Math.max(0, context.clock().wallMillis());
+        Event event = Event.create(
+                context.network(), roster.epoch(), slot, parents, timeMillis, payload, context.notary()::signEvent);
+        parents.forEach(parent -> namedSlots[parent.creator()] = parent.packedSlot());
+        newest = event.ref();
+        createdMillis = context.nowMillis();
+        context.effects().log(event);
+        unsynced = event;
+        syncMark = context.durability().sync();
+        context.tally().add(Mark.EVENTS_CREATED);
+    }
+}

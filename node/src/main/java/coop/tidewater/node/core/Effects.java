@@ -1,0 +1,50 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Roster;
+
+/**
+ * Everything that a {@link Replica} asks of the world. A node answers with sockets, disks and threads; the simulator
+ * with a schedule. No call may block or call back into the replica: results come later, as inputs. Peers are named
+ * by their seat's id.
+ */
+public interface Effects {
+    /** Messages to one peer arrive in order. A link that loses any must disconnect; with no link they are dropped. */
+    void send(int peer, Message message);
+
+    /** Sends to every connected peer, in this order. */
+    void broadcast(int[] peers, Message message);
+
+    /** Answers with {@link Message.Blocks} from the ledger's history, even if there are none to give. */
+    void serve(int peer, Message.Fetch request);
+
+    /** Appends to the event log. */
+    void log(Event event);
+
+    /** Makes all that was logged so far durable, then calls {@link Replica#synced} with this mark. */
+    void sync(long mark);
+
+    /** The event is in the graph and will probably be ordered, so this is the time to check its items' signatures. */
+    void check(Event event, Roster roster);
+
+    /** Checks the signatures of a parcel that a peer asks us to carry, then calls {@link Replica#screened}. */
+    void screen(Message.Parcel parcel);
+
+    /** Applies the next round, then calls {@link Replica#applied}, unless an earlier round ended the epoch. */
+    void apply(Roster roster, OrderedRound round);
+
+    /** Applies the next block, whose certificate and body are already checked, then calls {@link Replica#applied}. */
+    void replay(Block block);
+
+    /** The oldest applied block that lacked a certificate has one: receipts and reads may now hang from it. */
+    void certify(CertifiedHeader certified);
+
+    /** A new epoch has begun, with these peers. */
+    void enter(Roster roster);
+
+    /** Going on could give a wrong answer. The node must stop answering and say why. */
+    void halt(String reason);
+}

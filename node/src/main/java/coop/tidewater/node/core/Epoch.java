@@ -1,0 +1,244 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One roster's graph, and the gossip that grows it. A change of roster drops all of this and starts at round 0. */
+final class Epoch implements Intake.Listener {
+    /** An own event that this many later rounds have not ordered is late. */
+    private static final int LATE_ROUNDS = 3;
+
+    /** A peer whose newest event is no more than this many rounds old is keeping up. */
+    private static final int LIVELY_ROUNDS = 1;
+
+    /** Finders of a fork take turns at this interval, so that the proof is not ordered once for each of them. */
+    private static final int ACCUSATION_TURN_MILLIS = 100;
+
+    /** What the epoch's parts have in common. */
+    record Parts(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Chain chain, Outbox outbox) {}
+
+    private record Accusation(ForkProof proof, long dueMillis) {}
+
+    private final Context context;
+    private final Roster roster;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Chain chain;
+    private final Outbox outbox;
+    private final Intake intake;
+    private final Gossip gossip;
+    private final Gate gate;
+    private final int self;
+
+    /** Absent if this node has no seat. */
+    private final @Nullable Author author;
+
+    private final ArrayDeque<EventRef> unorderedOwn = new ArrayDeque<>();
+    private final PriorityQueue<Accusation> accusations =
+            new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
+    private long certifiedRound = -1;
+    private long advancedRound = -1;
+    private long advancedMillis;
+
+    Epoch(
+            Context context,
+            Roster roster,
+            Chain chain,
+            Outbox outbox,
+            List<Event> logged,
+            boolean diskIsOriginal,
+            boolean sawItBegin) {
+        this.context = context;
+        this.roster = roster;
+        this.chain = chain;
+        this.outbox = outbox;
+        Pace pace = context.settings().pace().apply(roster.size());
+        graph = new Hashgraph(
+                roster.size(), context.settings().rules(), context.settings().memo());
+        tips = new Tips(roster.size());
+        var parts = new Parts(context, roster, pace, graph, tips, chain, outbox);
+        self = roster.creatorOf(context.self());
+        EventRef newest = logged.stream()
+                .map(Event::ref)
+                .filter(ref -> ref.creator() == self)
+                .max(Comparator.comparingLong(EventRef::packedSlot))
+                .orElse(null);
+        gate = new Gate(context, roster, graph, diskIsOriginal, newest);
+        if (sawItBegin && newest == null) {
+            gate.openFromTheStart();
+        }
+        gossip = new Gossip(parts, this::signedRound);
+        intake = new Intake(context, roster, pace, graph, tips, this);
+        author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
+        advancedMillis = context.nowMillis();
+        outbox.uplink().keep(pace);
+        raiseFloor();
+        logged.forEach(intake::recover);
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    Hashgraph graph() {
+        return graph;
+    }
+
+    int eventsWaiting() {
+        return intake.eventsWaiting();
+    }
+
+    /** When the graph last reached a new round. */
+    long advancedMillis() {
+        return advancedMillis;
+    }
+
+    boolean isSeated() {
+        return author != null;
+    }
+
+    boolean wasAuthoringBy(long round) {
+        return gate.wasPassedBy(round);
+    }
+
+    /** Whether this node's events are going out and keeping up with the network. */
+    boolean isAuthoring() {
+        return gate.isPassed() && signedRound() >= Math.max(0, chain.certifiedRound());
+    }
+
+    private long signedRound() {
+        return author == null ? -1 : author.round();
+    }
+
+    Optional<String> waitingFor() {
+        return isSeated() ? gate.waitingFor() : Optional.of("a seat in the roster");
+    }
+
+    /** A peer that has just started needs a few rounds to pass before it may sign, so they should pass quickly. */
+    void greet(int peer) {
+        gossip.greet(peer);
+        if (author != null) {
+            author.hurryThrough(graph.highestRound() + 1);
+        }
+    }
+
+    void receive(int peer, Sketch sketch) {
+        if (sketch.epoch() == roster.epoch()) {
+            intake.receive(peer, sketch);
+        }
+    }
+
+    void receive(int peer, Message.Status status) {
+        if (status.epoch() == roster.epoch()) {
+            intake.compare(peer, status.tips());
+            if (author != null) {
+                gate.answered(peer, status);
+            }
+        }
+        gossip.answer(peer, status);
+    }
+
+    void serve(int peer, Message.Pull pull) {
+        gossip.serve(peer, pull);
+    }
+
+    void serve(int peer, Message.Sync sync) {
+        gossip.serve(peer, sync);
+    }
+
+    void syncedWith(int peer) {
+        if (gossip.syncedWith(peer) && author != null) {
+            author.syncedWith(roster.creatorOf(peer));
+        }
+    }
+
+    private void publish(Event own) {
+        gossip.push(own);
+        intake.recover(own);
+        unorderedOwn.removeIf(ref -> ref.round() < graph.decidedRound() - 2 * LATE_ROUNDS);
+        outbox.uplink()
+                .sawOwnEvents(!unorderedOwn.isEmpty()
+                        && unorderedOwn.getFirst().round() <= graph.decidedRound() - LATE_ROUNDS);
+        unorderedOwn.addLast(own.ref());
+    }
+
+    @Override
+    public void admitted(Event event, boolean isLogged) {
+        context.tally().add(Mark.EVENTS_ADMITTED);
+        if (!isLogged) {
+            context.effects().log(event);
+        }
+        if (!event.payload().isEmpty()) {
+            context.effects().check(event, roster);
+            outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
+            if (author != null) {
+                author.hurryThrough(event.round());
+            }
+        }
+        if (event.creator() == self && !isLogged && author != null) {
+            author.sawOwn(event.ref());
+        }
+    }
+
+    @Override
+    public void caughtForking(ForkProof proof) {
+        context.tally().add(Mark.FORKERS_FOUND);
+        long turn = Math.floorMod(self - proof.creator() - 1, roster.size());
+        accusations.add(new Accusation(proof, context.nowMillis() + turn * ACCUSATION_TURN_MILLIS));
+    }
+
+    long tick(boolean isCurrent) {
+        long now = context.nowMillis();
+        raiseFloor();
+        while (!accusations.isEmpty() && accusations.peek().dueMillis() <= now) {
+            outbox.cargo().add(accusations.remove().proof().toItem());
+        }
+        long next = author == null ? Long.MAX_VALUE : author.tick(isCurrent);
+        handOverOrdered();
+        if (graph.highestRound() > advancedRound) {
+            advancedRound = graph.highestRound();
+            advancedMillis = now;
+        }
+        long round = Math.max(graph.highestRound(), chain.certifiedRound());
+        next = Math.min(next, outbox.tick(round, chain.certifiedRound(), isAuthoring(), this::isLively));
+        return Math.min(next, Math.min(intake.tick(), gossip.tick()));
+    }
+
+    private void raiseFloor() {
+        if (chain.certifiedRound() > certifiedRound) {
+            certifiedRound = chain.certifiedRound();
+            intake.certifiedThrough(certifiedRound);
+        }
+    }
+
+    private void handOverOrdered() {
+        for (OrderedRound round : graph.takeOrdered()) {
+            chain.ordered(round);
+            for (Event event : round.events()) {
+                if (event.creator() == self) {
+                    unorderedOwn.remove(event.ref());
+                }
+            }
+        }
+    }
+
+    /** A node that is only following blocks sees nobody's events, and goes by the peer's claims instead. */
+    private boolean isLively(Peer peer) {
+        int creator = roster.creatorOf(peer.id);
+        Event tip = tips.of(creator);
+        return graph.highestRound() < chain.certifiedRound()
+                ? peer.height >= chain.certified().height() - LIVELY_ROUNDS
+                : tip != null && tip.round() >= graph.highestRound() - LIVELY_ROUNDS && !tips.isForker(creator);
+    }
+}

@@ -1,0 +1,266 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which events enter the graph, and when: checked, with all their parents, and forks only if needed. */
+final class Intake {
+    /** An orphan that has waited this long is dropped. If it was sound after all, it will be pulled again. */
+    private static final int MAX_WAIT_MILLIS = 30_000;
+
+    private static final int SWEEP_MILLIS = 1_000;
+
+    /** Events further than this above everything held are dropped unread. Blocks or pulls will bring the node closer. */
+    private static final int HORIZON_ROUNDS = 100;
+
+    /** Second events for a slot that one peer may bring. A limit, never evidence: honest nodes relay forks too. */
+    private static final int FORKS_PER_SECOND = 20;
+
+    private static final int FORKS_AT_ONCE = 200;
+
+    /** What the rest of the replica does with the intake's findings. */
+    interface Listener {
+        void admitted(Event event, boolean isLogged);
+
+        void caughtForking(ForkProof proof);
+    }
+
+    private final Context context;
+    private final Roster roster;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Listener listener;
+    private final Orphans orphans;
+    private final Repair repair;
+    private final Queue<Orphan> ready = new ArrayDeque<>();
+
+    /** Names of events just below the floor, by slot, kept while catching up: bare sketches above still need them. */
+    private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
+
+    private long sweptMillis;
+
+    Intake(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Listener listener) {
+        this.context = context;
+        this.roster = roster;
+        this.graph = graph;
+        this.tips = tips;
+        this.listener = listener;
+        this.orphans = new Orphans(roster.size());
+        this.repair = new Repair(context, roster.epoch(), pace.pullDelayMillis(), orphans);
+    }
+
+    int eventsWaiting() {
+        return orphans.size();
+    }
+
+    private long horizon() {
+        return Math.max(graph.highestRound(), graph.floor() + context.depth()) + HORIZON_ROUNDS;
+    }
+
+    void receive(int peer, Sketch sketch) {
+        EventRef ref = sketch.ref();
+        if (ref.round() < graph.floor() || ref.round() > horizon()) {
+            return;
+        }
+        Orphan copy = orphans.find(ref);
+        if (graph.find(ref) != null || (copy != null && !tellsMore(sketch, copy))) {
+            context.tally().add(Mark.EVENTS_DUPLICATE);
+        } else if (!Limits.allow(sketch, roster.size()) || !isSigned(sketch)) {
+            context.tally().add(Mark.EVENTS_REJECTED);
+        } else if (copy == null && !mayTake(peer, sketch)) {
+            context.tally().add(Mark.EVENTS_OVER_LIMIT);
+        } else {
+            if (copy != null) {
+                orphans.remove(copy);
+            }
+            take(new Orphan(sketch, peer, context.nowMillis()));
+        }
+    }
+
+    private static boolean tellsMore(Sketch sketch, Orphan copy) {
+        return sketch.wholeEvent() != null && copy.sketch.wholeEvent() == null;
+    }
+
+    private boolean isSigned(Sketch sketch) {
+        EventRef ref = sketch.ref();
+        return context.notary()
+                .isEventSignedBy(
+                        roster.seat(ref.creator()), ref.hash(), sketch.signed().signature());
+    }
+
+    /** Dropping is never final: as long as something depends on the event, it is pulled again. */
+    private boolean mayTake(int peer, Sketch sketch) {
+        EventRef ref = sketch.ref();
+        SignedHeader rival = rivalOf(ref);
+        if (rival != null && !tips.isForker(ref.creator())) {
+            tips.caughtForking(ref.creator());
+            listener.caughtForking(new ForkProof(rival, sketch.signed()));
+        }
+        if (tips.isForker(ref.creator()) && !repair.isWanted(ref)) {
+            return false;
+        }
+        if (rival != null) {
+            Allowance forks = context.peers().get(peer).broughtForks;
+            if (forks.refill(context.nowMillis(), FORKS_PER_SECOND, FORKS_AT_ONCE) < 1) {
+                return false;
+            }
+            forks.spend(1);
+        }
+        return true;
+    }
+
+    private @Nullable SignedHeader rivalOf(EventRef ref) {
+        Event held = graph.first(ref.packedSlot());
+        if (held != null) {
+            return held.signedHeader();
+        }
+        List<Orphan> waiting = orphans.at(ref.packedSlot());
+        return waiting.isEmpty() ? null : waiting.getFirst().sketch.signed();
+    }
+
+    /** Takes an event that this node logged: one of its own just now, or any before it last stopped. */
+    void recover(Event event) {
+        if (event.round() >= graph.floor() && graph.find(event.ref()) == null && orphans.find(event.ref()) == null) {
+            take(new Orphan(Sketch.whole(event), Orphan.FROM_LOG, context.nowMillis()));
+        }
+    }
+
+    /** Looks for events that the peer holds and this node lacks. */
+    void compare(int peer, long[] theirTips) {
+        for (long slot : theirTips) {
+            int creator = Slot.creatorOf(slot);
+            long round = Slot.roundOf(slot);
+            if (creator >= roster.size()
+                    || tips.isForker(creator)
+                    || slot <= tips.slotOf(creator)
+                    || round < graph.floor()) {
+                continue;
+            }
+            // From beyond the horizon, walk towards the tip instead. That fails only if there are blocks to fetch.
+            long wanted = round <= horizon() ? slot : Slot.pack(creator, horizon() - HORIZON_ROUNDS / 2, 0);
+            if (graph.first(wanted) == null) {
+                repair.heardOf(wanted, peer);
+            }
+        }
+    }
+
+    private void take(Orphan orphan) {
+        ready.add(orphan);
+        admitReady();
+    }
+
+    private void admitReady() {
+        for (Orphan orphan = ready.poll(); orphan != null; orphan = ready.poll()) {
+            Event event = complete(orphan);
+            if (event != null) {
+                admit(orphan, event);
+            }
+        }
+    }
+
+    /** The event, if its parents are all here. If not, the orphan is set to wait for them. */
+    private @Nullable Event complete(Orphan orphan) {
+        Sketch sketch = orphan.sketch;
+        Event whole = sketch.wholeEvent();
+        var parents = new EventRef[sketch.parentCount()];
+        boolean isNamed = true;
+        for (int i = 0; i < parents.length; i++) {
+            long slot = sketch.parentSlot(i);
+            if (Slot.roundOf(slot) < graph.floor()) {
+                parents[i] = pruned.get(slot);
+                isNamed &= parents[i] != null;
+                continue;
+            }
+            Event first = graph.first(slot);
+            if (first != null && (whole == null || graph.find(whole.parents().get(i)) != null)) {
+                parents[i] = first.ref();
+            } else if (!await(
+                    first == null || whole == null
+                            ? Want.any(slot)
+                            : Want.exactly(whole.parents().get(i)),
+                    orphan)) {
+                return null;
+            }
+        }
+        if (orphan.gaps > 0) {
+            return null;
+        }
+        Event event = whole != null ? whole : isNamed ? sketch.complete(parents) : null;
+        if (event == null) {
+            await(Want.exactly(sketch.ref()), orphan);
+        }
+        return event;
+    }
+
+    private boolean await(Want want, Orphan orphan) {
+        if (!orphans.add(orphan)) {
+            context.tally().add(Mark.EVENTS_OVER_LIMIT);
+            return false;
+        }
+        repair.need(want, orphan);
+        return true;
+    }
+
+    private void admit(Orphan orphan, Event event) {
+        switch (graph.add(event)) {
+            case ADDED -> {
+                orphans.remove(orphan);
+                tips.admitted(event);
+                listener.admitted(event, orphan.bringer == Orphan.FROM_LOG);
+                repair.admitted(event.ref(), ready::add);
+            }
+            case DUPLICATE, BELOW_FLOOR -> orphans.remove(orphan);
+            case WRONG_ROUND, MISSING_PARENT -> {
+                // Not condemned: a node with a higher floor takes it unchecked, and may rightly have built on it.
+                context.tally().add(Mark.EVENTS_PARKED);
+                orphans.add(orphan);
+            }
+        }
+    }
+
+    /** Raises the floor, which may be all that some orphans were waiting for. */
+    void certifiedThrough(long round) {
+        long floor = Math.max(0, round - context.depth());
+        List<Orphan> low =
+                orphans.where(orphan -> orphan.round() <= floor + Author.oldestParentRounds(context.depth()));
+        for (long dropped = graph.floor();
+                dropped < floor && dropped <= graph.highestRound() && !low.isEmpty();
+                dropped++) {
+            graph.eventsOf(dropped).forEach(event -> pruned.put(event.ref().packedSlot(), event.ref()));
+        }
+        graph.certifiedThrough(round);
+        for (Orphan orphan : low) {
+            if (orphan.round() < floor) {
+                pruned.putIfAbsent(orphan.sketch.ref().packedSlot(), orphan.sketch.ref());
+                orphans.remove(orphan);
+            } else if (orphan.round() == floor && orphan.gaps == 0) {
+                ready.add(orphan);
+            }
+        }
+        pruned.headMap(Slot.pack(0, Math.max(0, floor - Author.oldestParentRounds(context.depth())), 0))
+                .clear();
+        repair.closeBelow(floor, ready::add);
+        admitReady();
+    }
+
+    long tick() {
+        long now = context.nowMillis();
+        if (now - sweptMillis >= SWEEP_MILLIS) {
+            sweptMillis = now;
+            orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG && now - orphan.arrivedMillis > MAX_WAIT_MILLIS)
+                    .forEach(orphans::remove);
+        }
+        return repair.tick();
+    }
+}

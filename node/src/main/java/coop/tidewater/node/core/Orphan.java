@@ -1,0 +1,36 @@
+package coop.tidewater.node.core;
+
+/** A well-signed event that is not in the graph yet, for want of a parent. */
+final class Orphan {
+    /** The {@link #bringer} of an event from this node's own log. */
+    static final int FROM_LOG = -1;
+
+    private static final int BYTES_PER_PARENT = 100;
+    private static final int BYTES_PER_ORPHAN = 500;
+
+    final Sketch sketch;
+    final int bringer;
+    final long arrivedMillis;
+
+    /** The number of open gaps that it waits on. With none it is parked: only a higher floor can admit it. */
+    int gaps;
+
+    /** It takes up its bringer's quota. False before it first has to wait, and once admitted or dropped. */
+    boolean isWaiting;
+
+    Orphan(Sketch sketch, int bringer, long arrivedMillis) {
+        this.sketch = sketch;
+        this.bringer = bringer;
+        this.arrivedMillis = arrivedMillis;
+    }
+
+    long round() {
+        return sketch.ref().round();
+    }
+
+    long weightBytes() {
+        return BYTES_PER_ORPHAN
+                + (long) BYTES_PER_PARENT * sketch.parentCount()
+                + sketch.payload().sizeBytes();
+    }
+}

@@ -1,0 +1,78 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.protocol.event.EventRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that wait for parents. Each counts against the peer that brought it. An honest peer brings only events
+ * whose ancestors all exist, so whatever liars send takes up nobody's room but their own.
+ */
+final class Orphans {
+    private static final long ALL_PEERS_BYTES = 256 << 20;
+    private static final long MIN_PEER_BYTES = 4 << 20;
+
+    private final Map<Long, List<Orphan>> bySlot = new LinkedHashMap<>();
+    private final Map<Integer, Long> bytesByBringer = new HashMap<>();
+    private final long maxPeerBytes;
+    private int size;
+
+    Orphans(int rosterSize) {
+        maxPeerBytes = Math.max(MIN_PEER_BYTES, ALL_PEERS_BYTES / rosterSize);
+    }
+
+    /** False if its bringer has no room left. */
+    boolean add(Orphan orphan) {
+        if (orphan.isWaiting) {
+            return true;
+        }
+        if (orphan.bringer != Orphan.FROM_LOG && bytesByBringer.getOrDefault(orphan.bringer, 0L) >= maxPeerBytes) {
+            return false;
+        }
+        bySlot.computeIfAbsent(orphan.sketch.ref().packedSlot(), _ -> new ArrayList<>(1))
+                .add(orphan);
+        bytesByBringer.merge(orphan.bringer, orphan.weightBytes(), Long::sum);
+        orphan.isWaiting = true;
+        size++;
+        return true;
+    }
+
+    void remove(Orphan orphan) {
+        if (orphan.isWaiting) {
+            bySlot.computeIfPresent(orphan.sketch.ref().packedSlot(), (_, rivals) -> {
+                rivals.remove(orphan);
+                return rivals.isEmpty() ? null : rivals;
+            });
+            bytesByBringer.merge(orphan.bringer, -orphan.weightBytes(), Long::sum);
+            orphan.isWaiting = false;
+            size--;
+        }
+    }
+
+    List<Orphan> at(long packedSlot) {
+        return size == 0 ? List.of() : bySlot.getOrDefault(packedSlot, List.of());
+    }
+
+    @Nullable
+    Orphan find(EventRef ref) {
+        for (Orphan orphan : at(ref.packedSlot())) {
+            if (orphan.sketch.ref().equals(ref)) {
+                return orphan;
+            }
+        }
+        return null;
+    }
+
+    List<Orphan> where(Predicate<Orphan> condition) {
+        return bySlot.values().stream().flatMap(List::stream).filter(condition).toList();
+    }
+
+    int size() {
+        return size;
+    }
+}

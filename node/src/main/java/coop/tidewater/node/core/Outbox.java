@@ -1,0 +1,274 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets clients' items into events. Every byte of an event is uploaded once for each peer, so among 300 nodes one link
+ * carries only a few hundred actions a second; the surplus is handed on in parcels, for peers with room to carry. An
+ * item is sent again until it is settled. Sending twice is harmless, because the ledger applies an action only once.
+ */
+final class Outbox {
+    private static final long MAX_UNSETTLED_BYTES = 32 << 20;
+
+    /** Clients are refused once an item has queued this long: it is then quicker for them to go elsewhere. */
+    private static final int MAX_QUEUE_MILLIS = 500;
+
+    private static final int HAND_ON_MILLIS = 2;
+    private static final int REVIEW_MILLIS = 50;
+
+    /** A parcel is overdue when neither these rounds nor this time have brought it into its carrier's events. */
+    private static final int OVERDUE_ROUNDS = 2;
+
+    private static final int OVERDUE_MILLIS = 400;
+
+    /** An item is lost when neither these certified rounds nor this time have settled it. */
+    private static final int LOST_ROUNDS = 10;
+
+    private static final int LOST_MILLIS = 3_000;
+    private static final int SHUN_MILLIS = 10_000;
+
+    /** Beyond this the item is left to its client, who is asking other nodes by now. */
+    private static final int MAX_ATTEMPTS = 8;
+
+    private static final class Entry {
+        final Item item;
+        long queuedMillis;
+        int attempts;
+        boolean isInGraph;
+        boolean isSettled;
+
+        Entry(Item item) {
+            this.item = item;
+        }
+    }
+
+    /** Entries that left together: in a parcel to a carrier, or in an own event. */
+    private record Dispatch(@Nullable Peer carrier, List<Entry> entries, long round, long sentMillis) {}
+
+    private final Context context;
+    private final Map<Item, Entry> unsettled = new HashMap<>();
+    private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+    private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
+    private final Cargo cargo;
+    private final Uplink uplink;
+
+    private long unsettledBytes;
+    private long queuedBytes;
+    private long nextNumber;
+    private long handOnMillis;
+    private long reviewMillis;
+
+    Outbox(Context context) {
+        this.context = context;
+        this.uplink = new Uplink(context);
+        this.cargo = new Cargo(context, uplink);
+    }
+
+    Uplink uplink() {
+        return uplink;
+    }
+
+    Cargo cargo() {
+        return cargo;
+    }
+
+    long sizeBytes() {
+        return unsettledBytes;
+    }
+
+    boolean hasPayload() {
+        return !queue.isEmpty() || !cargo.isEmpty();
+    }
+
+    boolean add(Item item) {
+        if (unsettled.containsKey(item)) {
+            return true;
+        }
+        boolean isJammed = !queue.isEmpty() && context.nowMillis() - queue.getFirst().queuedMillis > MAX_QUEUE_MILLIS;
+        if (isJammed || unsettledBytes >= MAX_UNSETTLED_BYTES) {
+            return false;
+        }
+        var entry = new Entry(item);
+        unsettled.put(item, entry);
+        unsettledBytes += item.encodedBytes();
+        entry.queuedMillis = context.nowMillis();
+        queue.addLast(entry);
+        queuedBytes += item.encodedBytes();
+        return true;
+    }
+
+    void settle(Item item) {
+        Entry entry = unsettled.remove(item);
+        if (entry != null) {
+            entry.isSettled = true;
+            unsettledBytes -= item.encodedBytes();
+        }
+    }
+
+    /** The payload of the next own event: what was promised to peers, then what clients brought. */
+    Payload take(int maxBytes, long round) {
+        long roomBytes = uplink.roomBytes();
+        var items = new ArrayList<Item>();
+        long bytes = cargo.unload(items, roomBytes, maxBytes);
+        List<Entry> entries = dequeue(roomBytes - bytes, maxBytes - bytes, Integer.MAX_VALUE);
+        entries.forEach(entry -> items.add(entry.item));
+        if (!entries.isEmpty()) {
+            dispatches.put(nextNumber++, new Dispatch(null, entries, round, context.nowMillis()));
+        }
+        Payload payload = Payload.of(items);
+        uplink.spend(payload.sizeBytes());
+        return payload;
+    }
+
+    /** Takes entries until they reach {@code enoughBytes}, but never more than {@code maxBytes}. */
+    private List<Entry> dequeue(long enoughBytes, long maxBytes, int maxCount) {
+        var entries = new ArrayList<Entry>();
+        long bytes = 0;
+        while (!queue.isEmpty() && bytes < enoughBytes && entries.size() < maxCount) {
+            Entry entry = queue.getFirst();
+            if (bytes + entry.item.encodedBytes() > maxBytes) {
+                break;
+            }
+            queue.removeFirst();
+            queuedBytes -= entry.item.encodedBytes();
+            if (!entry.isSettled) {
+                entries.add(entry);
+                bytes += entry.item.encodedBytes();
+            }
+        }
+        return entries;
+    }
+
+    /** Notes which handed-on items their carrier has delivered. */
+    void admitted(Peer creator, Event event) {
+        creator.addLoad(context.nowMillis(), event.payload().sizeBytes());
+        if (creator.parcelsOut > 0) {
+            for (Item item : event.payload().items()) {
+                Entry entry = unsettled.get(item);
+                if (entry != null) {
+                    entry.isInGraph = true;
+                }
+            }
+        }
+    }
+
+    void declined(int peer, long number) {
+        Dispatch dispatch = dispatches.get(number);
+        Peer carrier = dispatch == null ? null : dispatch.carrier();
+        if (dispatch != null && carrier != null && carrier.id == peer) {
+            dispatches.remove(number);
+            carrier.parcelsOut--;
+            carrier.fullUntilMillis = context.nowMillis() + 2L * uplink.eventMillis();
+            dispatch.entries().reversed().forEach(this::requeue);
+        }
+    }
+
+    /** The epoch has ended, and with it every round that was not certified. */
+    void sendAllAgain() {
+        dispatches.values().forEach(dispatch -> close(dispatch, _ -> true));
+        dispatches.clear();
+    }
+
+    /**
+     * @param isAuthoring whether own events are going out, and so whether this node would see a carrier's
+     * @param isLively tells the peers whose events are keeping up
+     */
+    long tick(long round, long certifiedRound, boolean isAuthoring, Predicate<Peer> isLively) {
+        long now = context.nowMillis();
+        if (now >= reviewMillis) {
+            reviewMillis = now + REVIEW_MILLIS;
+            dispatches.values().removeIf(dispatch -> isOver(dispatch, round, certifiedRound, isAuthoring));
+        }
+        long keptBytes = isAuthoring ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
+        if (queue.isEmpty() || queuedBytes <= keptBytes) {
+            return Long.MAX_VALUE;
+        }
+        if (now >= handOnMillis) {
+            handOnMillis = now + HAND_ON_MILLIS;
+            while (!queue.isEmpty() && queuedBytes > keptBytes && handOn(round, isLively)) {
+                // Parcels are small, so that no carrier's event is held up by one.
+            }
+        }
+        return handOnMillis;
+    }
+
+    private boolean handOn(long round, Predicate<Peer> isLively) {
+        long now = context.nowMillis();
+        Peer carrier = context.peers()
+                .choose(
+                        peer -> Math.max(peer.shunnedUntilMillis, peer.fullUntilMillis) <= now && isLively.test(peer),
+                        peer -> peer.roundTripMillis / 2.0 + uplink.delayMillis(peer.loadBytesPerSecond(now)));
+        if (carrier == null) {
+            return false;
+        }
+        List<Entry> entries = dequeue(uplink.parcelBytes(), Long.MAX_VALUE, Message.Parcel.MAX_ITEMS);
+        if (!entries.isEmpty()) {
+            var parcel = new Message.Parcel(
+                    nextNumber++, entries.stream().map(entry -> entry.item).toList());
+            dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now));
+            carrier.parcelsOut++;
+            carrier.addLoad(now, parcel.sizeBytes());
+            context.effects().send(carrier.id, parcel);
+            context.tally().add(Mark.ITEMS_HANDED_ON, entries.size());
+        }
+        return true;
+    }
+
+    private boolean isOver(Dispatch dispatch, long round, long certifiedRound, boolean seesEvents) {
+        long now = context.nowMillis();
+        long ageMillis = now - dispatch.sentMillis();
+        Peer carrier = dispatch.carrier();
+        dispatch.entries().removeIf(entry -> entry.isSettled);
+        boolean isLost = certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
+        boolean isOverdue = carrier != null
+                && (!carrier.isConnected
+                        || (seesEvents
+                                && round > dispatch.round() + OVERDUE_ROUNDS
+                                && ageMillis > OVERDUE_MILLIS + carrier.roundTripMillis))
+                && dispatch.entries().stream().noneMatch(entry -> entry.isInGraph);
+        if (carrier != null && (isOverdue || isLost) && !dispatch.entries().isEmpty()) {
+            carrier.shunnedUntilMillis = now + SHUN_MILLIS;
+        }
+        if (isLost || isOverdue || dispatch.entries().isEmpty()) {
+            close(dispatch, entry -> ++entry.attempts < MAX_ATTEMPTS);
+            return true;
+        }
+        return false;
+    }
+
+    private void close(Dispatch dispatch, Predicate<Entry> mayGoAgain) {
+        if (dispatch.carrier() != null) {
+            dispatch.carrier().parcelsOut--;
+        }
+        for (Entry entry : dispatch.entries().reversed()) {
+            if (entry.isSettled) {
+                continue;
+            }
+            if (mayGoAgain.test(entry)) {
+                context.tally().add(Mark.ITEMS_SENT_AGAIN);
+                entry.queuedMillis = context.nowMillis();
+                requeue(entry);
+            } else {
+                context.tally().add(Mark.ITEMS_ABANDONED);
+                settle(entry.item);
+            }
+        }
+    }
+
+    private void requeue(Entry entry) {
+        entry.isInGraph = false;
+        queue.addFirst(entry);
+        queuedBytes += entry.item.encodedBytes();
+    }
+}

@@ -1,0 +1,23 @@
+package coop.tidewater.node.core;
+
+import java.util.Optional;
+
+/**
+ * Where a replica stands, for status pages and metrics.
+ *
+ * @param networkHeight a certified height that at least one honest peer has reached
+ * @param isCurrent whether the node has heard from enough peers, and is close enough to them, to answer reads
+ * @param waitingFor why the node is not making events, if it is not
+ */
+public record Progress(
+        long epoch,
+        long round,
+        long decidedRound,
+        long certifiedHeight,
+        long networkHeight,
+        int peersConnected,
+        int eventsHeld,
+        int eventsWaiting,
+        long outboxBytes,
+        boolean isCurrent,
+        Optional<String> waitingFor) {}

@@ -1,0 +1,218 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.EventRef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Knows which events are missing, and pulls them. One lost packet holds up a TCP connection for a round trip or
+ * more, and with wide events nearly everything that follows descends from what it carried. So a missing parent is
+ * asked for almost at once, from a near peer that has shown that it holds it.
+ */
+final class Repair {
+    private static final int RETRY_SLACK_MILLIS = 60;
+    private static final int MAX_RETRY_MILLIS = 2_000;
+    private static final int MAX_FANOUT = 8;
+    private static final int CANDIDATES = 8;
+    private static final int MAX_GAPS_SEARCHED = 64;
+
+    /** How long an orphan in a wanted slot is believed to be the event that is wanted there. */
+    private static final int ORPHAN_PATIENCE_MILLIS = 500;
+
+    /** A gap that no orphan waits on is forgotten after this many pulls. The next status finds it again. */
+    private static final int MAX_UNCLAIMED_PULLS = 3;
+
+    /** A missing event. */
+    private static final class Gap {
+        final Want want;
+        final List<Orphan> dependents = new ArrayList<>();
+
+        /** Peers that should hold it, having brought a child of it or listed it as a tip. */
+        final BitSet holders = new BitSet();
+
+        long dueMillis;
+        int pulls;
+        boolean isOpen = true;
+
+        Gap(Want want, long dueMillis) {
+            this.want = want;
+            this.dueMillis = dueMillis;
+        }
+    }
+
+    private final Context context;
+    private final long epoch;
+    private final int delayMillis;
+    private final Orphans orphans;
+    private final Map<Want, Gap> gaps = new LinkedHashMap<>();
+    private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
+
+    Repair(Context context, long epoch, int delayMillis, Orphans orphans) {
+        this.context = context;
+        this.epoch = epoch;
+        this.delayMillis = delayMillis;
+        this.orphans = orphans;
+    }
+
+    void need(Want want, Orphan dependent) {
+        Gap gap = open(want, want.kind() == Want.Kind.ANY ? delayMillis : 0);
+        gap.dependents.add(dependent);
+        dependent.gaps++;
+        if (dependent.bringer != Orphan.FROM_LOG) {
+            gap.holders.set(dependent.bringer);
+        }
+    }
+
+    /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
+    void heardOf(long packedSlot, int holder) {
+        open(Want.any(packedSlot), 4 * delayMillis).holders.set(holder);
+    }
+
+    private Gap open(Want want, long waitMillis) {
+        return gaps.computeIfAbsent(want, _ -> {
+            var gap = new Gap(want, context.nowMillis() + waitMillis);
+            schedule.add(gap);
+            return gap;
+        });
+    }
+
+    boolean isWanted(EventRef ref) {
+        return gaps.containsKey(Want.any(ref.packedSlot())) || gaps.containsKey(Want.exactly(ref));
+    }
+
+    /** Closes the event's gaps, and gives {@code ready} each orphan that now waits for nothing. */
+    void admitted(EventRef ref, Consumer<Orphan> ready) {
+        if (!gaps.isEmpty()) {
+            close(Want.any(ref.packedSlot()), ready);
+            close(Want.exactly(ref), ready);
+        }
+    }
+
+    /** Nobody waits for a parent below the floor. */
+    void closeBelow(long floor, Consumer<Orphan> ready) {
+        gaps.keySet().stream().filter(want -> want.round() < floor).toList().forEach(want -> close(want, ready));
+    }
+
+    private void close(Want want, Consumer<Orphan> ready) {
+        Gap gap = gaps.remove(want);
+        if (gap != null) {
+            gap.isOpen = false;
+            for (Orphan orphan : gap.dependents) {
+                if (--orphan.gaps == 0 && orphan.isWaiting) {
+                    ready.accept(orphan);
+                }
+            }
+            gap.dependents.clear();
+        }
+    }
+
+    /** Sends the pulls that are due, and returns when the next may be. */
+    long tick() {
+        long now = context.nowMillis();
+        var pulls = new TreeMap<Integer, List<Want>>();
+        while (!schedule.isEmpty() && (!schedule.peek().isOpen || schedule.peek().dueMillis <= now)) {
+            Gap gap = schedule.remove();
+            if (gap.isOpen && isStillWanted(gap)) {
+                gap.dueMillis = now + pull(gap, pulls);
+                schedule.add(gap);
+            } else if (gap.isOpen) {
+                gaps.remove(gap.want);
+            }
+        }
+        pulls.forEach(this::send);
+        return schedule.isEmpty() ? Long.MAX_VALUE : schedule.peek().dueMillis;
+    }
+
+    private static boolean isStillWanted(Gap gap) {
+        boolean hadDependents = !gap.dependents.isEmpty();
+        gap.dependents.removeIf(orphan -> !orphan.isWaiting);
+        return !gap.dependents.isEmpty() || (!hadDependents && gap.pulls < MAX_UNCLAIMED_PULLS);
+    }
+
+    /** Adds the gap to the pulls, and returns how long to wait for an answer. */
+    private long pull(Gap gap, Map<Integer, List<Want>> pulls) {
+        Want want = gap.want;
+        List<Orphan> inSlot = orphans.at(want.packedSlot());
+        if (want.kind() == Want.Kind.ANY && !inSlot.isEmpty()) {
+            long patienceLeft = inSlot.getFirst().arrivedMillis + ORPHAN_PATIENCE_MILLIS - context.nowMillis();
+            if (patienceLeft > 0) {
+                return patienceLeft;
+            }
+            // Its creator may have sent us an event that can never be admitted, and others a sound one.
+            want = Want.otherThan(inSlot.getFirst().sketch.ref());
+        }
+        Orphan copy = want.kind() == Want.Kind.EXACTLY ? orphans.find(want.ref()) : null;
+        if (copy != null && copy.sketch.wholeEvent() != null) {
+            return ORPHAN_PATIENCE_MILLIS;
+        }
+        BitSet holders = gap.pulls == 0 ? (BitSet) gap.holders.clone() : holdersOfDescendants(gap);
+        int fanout = want.kind() == Want.Kind.OTHER_THAN ? 1 : Math.clamp(gap.pulls, 1, MAX_FANOUT);
+        long roundTripMillis = 0;
+        for (Peer peer : choose(holders, fanout, gap.pulls < 2)) {
+            pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(want);
+            roundTripMillis = Math.max(roundTripMillis, peer.roundTripMillis);
+            context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
+        }
+        gap.pulls++;
+        long slackMillis = want.kind() == Want.Kind.OTHER_THAN ? ORPHAN_PATIENCE_MILLIS : RETRY_SLACK_MILLIS;
+        return Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
+    }
+
+    /** A liar may have brought the child. Whoever honestly brought any descendant holds the event as well. */
+    private BitSet holdersOfDescendants(Gap missing) {
+        var holders = new BitSet();
+        var seen = new HashSet<Want>();
+        var queue = new ArrayDeque<>(List.of(missing));
+        while (!queue.isEmpty()) {
+            Gap gap = queue.remove();
+            holders.or(gap.holders);
+            for (int i = 0; i < gap.dependents.size() && seen.size() < MAX_GAPS_SEARCHED; i++) {
+                EventRef child = gap.dependents.get(i).sketch.ref();
+                for (Want want : List.of(Want.any(child.packedSlot()), Want.exactly(child))) {
+                    Gap next = gaps.get(want);
+                    if (next != null && seen.add(want)) {
+                        queue.add(next);
+                    }
+                }
+            }
+        }
+        return holders;
+    }
+
+    /** At first the nearest of a few; later any, so that a near liar cannot hold the event back for ever. */
+    private List<Peer> choose(BitSet holders, int count, boolean preferNear) {
+        var candidates = new ArrayList<Peer>();
+        holders.stream()
+                .mapToObj(context.peers()::get)
+                .filter(peer -> peer.isConnected)
+                .forEach(candidates::add);
+        if (candidates.isEmpty()) {
+            candidates.addAll(context.peers().seated());
+        }
+        int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
+        for (int i = 0; i < drawn; i++) {
+            candidates.set(i, candidates.set(context.random().nextInt(i, candidates.size()), candidates.get(i)));
+        }
+        return candidates.subList(0, drawn).stream()
+                .sorted(Comparator.comparingLong(peer -> peer.roundTripMillis))
+                .limit(count)
+                .toList();
+    }
+
+    private void send(int peer, List<Want> wants) {
+        for (int from = 0; from < wants.size(); from += Message.Pull.MAX_WANTS) {
+            List<Want> part = wants.subList(from, Math.min(wants.size(), from + Message.Pull.MAX_WANTS));
+            context.effects().send(peer, new Message.Pull(epoch, part));
+        }
+    }
+}

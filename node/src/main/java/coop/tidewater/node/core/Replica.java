@@ -1,0 +1,187 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/**
+ * One node's share of the protocol, as a state machine: inputs come in through these methods, all on one thread, and
+ * {@link Effects} go out. After any run of inputs, call {@link #tick()}.
+ *
+ * <p>An action waits in the {@link Outbox} until the {@link Author} puts it in an event. Peers' events come through
+ * the {@link Intake} into the hashgraph, which orders them. The {@link Chain} has each ordered round applied, and
+ * gathers the certificate that receipts hang from.
+ */
+public final class Replica {
+    /** A round that takes longer than this means that no supermajority is in reach. */
+    private static final int STALL_MILLIS = 5_000;
+
+    /** When ordered work waits longer than this for its certificate, more work would only lengthen the wait. */
+    private static final int MAX_BACKLOG_MILLIS = 1_000;
+
+    private static final int MAX_SLEEP_MILLIS = 50;
+
+    private final Context context;
+    private final Chain chain;
+    private final CatchUp catchUp;
+    private final Outbox outbox;
+    private final boolean diskIsOriginal;
+
+    /** Events from the log that belong to epochs which the ledger has not reached again yet. */
+    private final List<Event> logged;
+
+    private Epoch epoch;
+
+    /** Replays the event log, so effects begin at once. */
+    public Replica(Start start, Settings settings, Notary notary, Clock clock, Effects effects) {
+        var random = new SplittableRandom(start.seed());
+        context = new Context(
+                start.network(),
+                start.self(),
+                settings,
+                notary,
+                clock,
+                effects,
+                new Peers(start.roster(), start.self(), random),
+                new Durability(effects),
+                random,
+                new Tally());
+        chain = new Chain(context, start.certified(), start.roster());
+        catchUp = new CatchUp(context, chain);
+        outbox = new Outbox(context);
+        diskIsOriginal = start.diskIsOriginal();
+        logged = new ArrayList<>(start.logged());
+        epoch = begin(start.roster(), false);
+    }
+
+    /** The link to this peer is up. A link that replaces another is a disconnection followed by a connection. */
+    public void connected(int peer) {
+        context.peers().connected(peer);
+        epoch.greet(peer);
+        chain.resendShares(peer);
+    }
+
+    public void disconnected(int peer) {
+        context.peers().disconnected(peer);
+    }
+
+    public void receive(int peer, Message message) {
+        if (!context.peers().isConnected(peer)) {
+            return;
+        }
+        switch (message) {
+            case Sketch sketch -> epoch.receive(peer, sketch);
+            case Message.Pull pull -> epoch.serve(peer, pull);
+            case Message.Status status -> receiveStatus(peer, status);
+            case Message.Echo echo -> context.peers().sawRoundTrip(peer, context.nowMillis() - echo.sentMillis());
+            case Message.Sync sync -> epoch.serve(peer, sync);
+            case Message.SyncDone _ -> epoch.syncedWith(peer);
+            case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
+            case Message.Declined declined -> outbox.declined(peer, declined.number());
+            case Message.Share share -> {
+                context.peers().claims(peer, share.certifiedHeight());
+                chain.receive(peer, share);
+            }
+            case Message.Fetch fetch -> context.effects().serve(peer, fetch);
+            case Message.Blocks blocks -> catchUp.receive(peer, blocks);
+        }
+    }
+
+    private void receiveStatus(int peer, Message.Status status) {
+        context.effects().send(peer, new Message.Echo(status.sentMillis()));
+        context.peers().claims(peer, status.certifiedHeight());
+        epoch.receive(peer, status);
+        if (chain.backlogMillis() > MAX_BACKLOG_MILLIS) {
+            chain.resendShares(peer);
+        }
+    }
+
+    /** Takes an item whose signature was checked, and keeps sending it until it is {@linkplain #settle settled}. */
+    public Submission submit(Item item) {
+        if (!epoch.isSeated()) {
+            return Submission.UNSEATED;
+        }
+        if (!catchUp.isCurrent()) {
+            return context.peers().reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
+        }
+        long quietMillis = context.nowMillis() - Math.max(epoch.advancedMillis(), chain.certifiedMillis());
+        if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
+            return Submission.STALLED;
+        }
+        return chain.backlogMillis() <= MAX_BACKLOG_MILLIS && outbox.add(item)
+                ? Submission.TAKEN
+                : Submission.OVERLOADED;
+    }
+
+    /** The item has its receipt, or can never have one. */
+    public void settle(Item item) {
+        outbox.settle(item);
+    }
+
+    /** Answers {@link Effects#screen} with the parcel's well-signed items. */
+    public void screened(Message.Parcel parcel, List<Item> wellSigned) {
+        outbox.cargo().screened(parcel, wellSigned);
+    }
+
+    /** Answers {@link Effects#sync}. A later mark stands for the earlier ones too. */
+    public void synced(long mark) {
+        context.durability().synced(mark);
+    }
+
+    /** Answers {@link Effects#apply} and {@link Effects#replay}, with the roster of the block after this one. */
+    public void applied(BlockHeader header, Roster nextRoster) {
+        chain.applied(header, nextRoster);
+    }
+
+    /** Does what is due, and returns the time at which to call again if no input comes before. */
+    public long tick() {
+        chain.tick();
+        if (!chain.roster().equals(epoch.roster())) {
+            enterNextEpoch();
+        }
+        catchUp.tick();
+        return Math.min(epoch.tick(catchUp.isCurrent()), context.nowMillis() + MAX_SLEEP_MILLIS);
+    }
+
+    private void enterNextEpoch() {
+        context.tally().add(Mark.EPOCHS_ENTERED);
+        context.effects().enter(chain.roster());
+        outbox.sendAllAgain();
+        epoch = begin(chain.roster(), epoch.wasAuthoringBy(chain.certified().round()));
+        context.peers().seated().forEach(peer -> epoch.greet(peer.id));
+    }
+
+    private Epoch begin(Roster roster, boolean sawItBegin) {
+        context.peers().enter(roster);
+        List<Event> events =
+                logged.stream().filter(event -> event.epoch() == roster.epoch()).toList();
+        logged.removeIf(event -> event.epoch() <= roster.epoch());
+        return new Epoch(context, roster, chain, outbox, events, diskIsOriginal, sawItBegin);
+    }
+
+    public Progress progress() {
+        Optional<String> waitingFor = catchUp.waitingFor().or(epoch::waitingFor);
+        return new Progress(
+                epoch.roster().epoch(),
+                epoch.graph().highestRound(),
+                epoch.graph().decidedRound(),
+                chain.certified().height(),
+                context.peers().honestHeight(),
+                context.peers().seated().size(),
+                epoch.graph().size(),
+                epoch.eventsWaiting(),
+                outbox.sizeBytes(),
+                catchUp.isCurrent(),
+                waitingFor);
+    }
+
+    public Tally tally() {
+        return context.tally();
+    }
+}

@@ -1,0 +1,17 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.Judges;
+import coop.tidewater.hashgraph.Memo;
+import coop.tidewater.hashgraph.Rules;
+import java.util.function.IntFunction;
+
+/**
+ * @param rules the same on every node of a network
+ * @param pace for a roster of a given size
+ */
+public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo) {
+    public static Settings standard(long uplinkBytesPerSecond) {
+        var rules = new Rules(Rules.STANDARD.depth(), Rules.STANDARD.coinPeriod(), Judges.ALL);
+        return new Settings(rules, size -> Pace.standard(size, uplinkBytesPerSecond), Memo.NONE);
+    }
+}

@@ -1,0 +1,43 @@
+package coop.tidewater.node.core;
+
+/** Counts what happened: for metrics, and so that a test of a rare path can prove that the path ran. */
+public final class Tally {
+    public enum Mark {
+        EVENTS_CREATED,
+        EVENTS_ADMITTED,
+        EVENTS_DUPLICATE,
+        EVENTS_REJECTED,
+        EVENTS_OVER_LIMIT,
+        EVENTS_PARKED,
+        EVENTS_PULLED,
+        EVENTS_PULLED_WHOLE,
+        EVENTS_SERVED,
+        FORKERS_FOUND,
+        ITEMS_HANDED_ON,
+        ITEMS_SENT_AGAIN,
+        ITEMS_ABANDONED,
+        PARCELS_DECLINED,
+        SHARES_SPOILED,
+        BLOCKS_FETCHED,
+        BLOCKS_REJECTED,
+        CERTIFICATES_FETCHED,
+        STARTS_FROM_DISK,
+        STARTS_AHEAD,
+        EPOCHS_ENTERED
+    }
+
+    private final long[] counts = new long[Mark.values().length];
+
+    void add(Mark mark) {
+        add(mark, 1);
+    }
+
+    void add(Mark mark, long count) {
+        counts[mark.ordinal()] += count;
+    }
+
+    /** From another thread the count may be a little old. */
+    public long count(Mark mark) {
+        return counts[mark.ordinal()];
+    }
+}

@@ -1,0 +1,86 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.protocol.event.Item;
+
+/** How much payload this node's link can push to all its peers. */
+final class Uplink {
+    /** The most of the link that payload may take. The rest is for headers, shares, parcels and repair. */
+    private static final double FULL_SHARE = 0.65;
+
+    /** Beyond this an event takes so long to upload that handing items on gets them ordered sooner. */
+    private static final double COMFORTABLE_SHARE = 0.3;
+
+    /** A link may be weaker than it was said to be. That shows as own events being ordered late. */
+    private static final double CUT_WHEN_LATE = 0.8;
+
+    private static final double GAIN_WHEN_ON_TIME = 0.02;
+    private static final double MIN_HEALTH = 0.02;
+
+    private static final int PARCELS_PER_EVENT = 4;
+    private static final int MAX_PARCEL_BYTES = 64 << 10;
+
+    private final Context context;
+    private final Allowance payloadBytes = new Allowance();
+    private long linkBytesPerSecond;
+    private int eventMillis;
+    private double health = 1;
+
+    Uplink(Context context) {
+        this.context = context;
+    }
+
+    void keep(Pace pace) {
+        linkBytesPerSecond = pace.uplinkBytesPerSecond();
+        eventMillis = pace.eventMillis();
+    }
+
+    int eventMillis() {
+        return eventMillis;
+    }
+
+    void sawOwnEvents(boolean areLate) {
+        health = Math.clamp(areLate ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
+    }
+
+    /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
+    long roomBytes() {
+        double perSecond = FULL_SHARE * health * bytesPerPeerPerSecond();
+        return (long)
+                payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
+    }
+
+    void spend(long bytes) {
+        payloadBytes.spend(bytes);
+    }
+
+    long comfortableBytesPerEvent() {
+        return bytesPerEvent(COMFORTABLE_SHARE * health);
+    }
+
+    /** A node whose own events are late takes no parcels. */
+    long cargoBytesPerEvent() {
+        return health < 0.5 ? 0 : bytesPerEvent((COMFORTABLE_SHARE + FULL_SHARE) / 2 * health);
+    }
+
+    long parcelBytes() {
+        return Math.clamp(bytesPerEvent(COMFORTABLE_SHARE) / PARCELS_PER_EVENT, 1, MAX_PARCEL_BYTES);
+    }
+
+    long maxParcelBytes() {
+        return MAX_PARCEL_BYTES + 2L * Item.MAX_BYTES;
+    }
+
+    /** How long an event takes to reach its last peer, from a node with this load and a link like ours. */
+    double delayMillis(double loadBytesPerSecond) {
+        return eventMillis * loadBytesPerSecond / bytesPerPeerPerSecond();
+    }
+
+    private long bytesPerEvent(double share) {
+        return (long) (share * bytesPerPeerPerSecond() * eventMillis / 1000);
+    }
+
+    private double bytesPerPeerPerSecond() {
+        return (double) linkBytesPerSecond
+                / Math.max(1, context.peers().seated().size());
+    }
+}
