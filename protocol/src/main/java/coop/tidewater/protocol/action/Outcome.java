@@ -12,10 +12,10 @@ import java.util.OptionalLong;
  * @param created the number of the account, space, post or proposal that it created, if any
  */
 public record Outcome(Verdict verdict, OptionalLong created) {
-    public static final Outcome DONE = of(Verdict.DONE);
+    public static final Outcome DONE = new Outcome(Verdict.DONE, OptionalLong.empty());
 
     public static Outcome of(Verdict verdict) {
-        return new Outcome(verdict, OptionalLong.empty());
+        return verdict == Verdict.DONE ? DONE : new Outcome(verdict, OptionalLong.empty());
     }
 
     public static Outcome creating(long number) {
@@ -29,9 +29,13 @@ public record Outcome(Verdict verdict, OptionalLong created) {
     /** The leaf that stands for an action with this outcome under a block's actions root. */
     public Hash leafHash(Hash actionId) {
         var out = new Encoder(Hash.BYTES + 10);
+        encodeLeaf(actionId, out);
+        return Merkle.leafHash(out);
+    }
+
+    public void encodeLeaf(Hash actionId, Encoder out) {
         actionId.encode(out);
         encode(out);
-        return Merkle.leafHash(out);
     }
 
     public static Outcome decode(Decoder in) {

@@ -5,8 +5,10 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The one record that is about the network itself.
@@ -58,6 +60,44 @@ public record Governance(
                 .filter(operator -> operator.seat() == seat)
                 .map(Operator::account)
                 .findFirst();
+    }
+
+    public boolean hasConvicted(PublicKey nodeKey) {
+        return convictions.stream().anyMatch(conviction -> conviction.nodeKey().equals(nodeKey));
+    }
+
+    public Governance withRoster(Roster changed) {
+        return new Governance(changed, supply, operators, proposalCount, proposals, convictions, lastSuspensionMillis);
+    }
+
+    public Governance withSupply(long changed) {
+        return new Governance(roster, changed, operators, proposalCount, proposals, convictions, lastSuspensionMillis);
+    }
+
+    public Governance withOperator(Operator operator) {
+        List<Operator> changed = Stream.concat(
+                        operators.stream().filter(other -> other.seat() != operator.seat()), Stream.of(operator))
+                .sorted(Comparator.comparingInt(Operator::seat))
+                .toList();
+        return new Governance(roster, supply, changed, proposalCount, proposals, convictions, lastSuspensionMillis);
+    }
+
+    public Governance withProposalCount(long changed) {
+        return new Governance(roster, supply, operators, changed, proposals, convictions, lastSuspensionMillis);
+    }
+
+    public Governance withProposals(List<Proposal> changed) {
+        return new Governance(roster, supply, operators, proposalCount, changed, convictions, lastSuspensionMillis);
+    }
+
+    public Governance withConviction(Conviction conviction) {
+        List<Conviction> changed =
+                Stream.concat(convictions.stream(), Stream.of(conviction)).toList();
+        return new Governance(roster, supply, operators, proposalCount, proposals, changed, lastSuspensionMillis);
+    }
+
+    public Governance withLastSuspensionMillis(long changed) {
+        return new Governance(roster, supply, operators, proposalCount, proposals, convictions, changed);
     }
 
     public static Governance decode(Decoder in) {

@@ -1,0 +1,153 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.state.RecordCells;
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.tree.DenseTree;
+import coop.tidewater.ledger.tree.Nodes;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Roles;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Builds the state that a network starts from, and its genesis. One thread calls it. Posts stream through to the disk,
+ * so there may be far more of them than memory holds. The same calls give the same genesis on any machine.
+ */
+public final class Founding implements AutoCloseable {
+    private static final int RECORDS_PER_RUN = 1 << 18;
+
+    private final Consumer<Run> sink;
+    private final long timeMillis;
+    private final RecordCells accounts = new RecordCells();
+    private final List<Space> spaces = new ArrayList<>();
+    private final FoundingPosts posts;
+    private long supply;
+
+    private Founding(Consumer<Run> sink, Executor workers, long timeMillis) {
+        this.sink = sink;
+        this.timeMillis = timeMillis;
+        this.posts = new FoundingPosts(sink, workers, timeMillis);
+    }
+
+    /** Any number of ledgers can then be {@linkplain Ledger#open(Genesis, Path, Path) opened} from this folder. */
+    public static Founding inFolder(Path folder, long timeMillis) {
+        Executor workers = work -> Thread.ofPlatform().name("founding").daemon().start(work);
+        return new Founding(FoundingFiles.create(folder)::write, workers, timeMillis);
+    }
+
+    /** Writes straight into an empty store, and starts no thread. */
+    public static Founding inStore(Store store, long timeMillis) {
+        Consumer<Run> sink = run -> {
+            store.write(List.of(run));
+            store.sync();
+        };
+        return new Founding(sink, Runnable::run, timeMillis);
+    }
+
+    /** Gives the account's number. Its roles are {@linkplain #grant granted} afterwards. */
+    public long addAccount(Account account) {
+        check(account.roles().equals(Roles.NONE), "an account is founded without roles");
+        check(
+                account.balance() >= 0 && account.balance() <= Long.MAX_VALUE - supply,
+                "the credits do not fit in 63 bits");
+        supply += account.balance();
+        accounts.set(accounts.size(), account.bytes());
+        return accounts.size() - 1L;
+    }
+
+    public long addSpace(String name, boolean open) {
+        spaces.add(Space.empty(name, open));
+        return spaces.size() - 1L;
+    }
+
+    /** Replaces any role that the account had in that space. */
+    public void grant(long account, long space, Role role) {
+        checkExist(account, space);
+        Account before = Decoder.whole(accounts.get(account), Account::decode);
+        Roles roles = before.roles().with(space, role);
+        check(
+                roles.spaceCount() <= Roles.MAX_SPACES && roles.invitationCount() <= Roles.MAX_INVITATIONS,
+                "an account has too many roles");
+        accounts.set(account, before.withRoles(roles).bytes());
+        spaces.set((int) space, spaces.get((int) space).withRoleChange(before.roleIn(space), Optional.of(role)));
+    }
+
+    /** Gives the post's number. The body is copied. */
+    public long addPost(long space, long author, byte[] body) {
+        checkExist(author, space);
+        check(body.length >= 1 && body.length <= Post.MAX_BODY_BYTES, "a post has from 1 byte to 16 KiB");
+        Space before = spaces.get((int) space);
+        long number = posts.add(space, author, before.newestPost(), body);
+        spaces.set((int) space, before.withPost(number));
+        return number;
+    }
+
+    /** Adds an account for each seat's operator, in the roster's order, and writes the rest of the state. */
+    public Genesis finish(String name, Roster roster, Genesis.Discipline discipline) {
+        var operators = new ArrayList<Governance.Operator>();
+        for (Seat seat : roster.seats()) {
+            operators.add(
+                    new Governance.Operator(seat.id(), addAccount(Account.member(seat.operatorKey(), seat.id(), 0))));
+        }
+        var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0);
+        var summary = new StateSummary(
+                write(Table.ACCOUNTS, accounts.size(), accounts::get),
+                write(Table.SPACES, spaces.size(), space -> spaces.get(space).bytes()),
+                posts.finish(),
+                write(Table.GOVERNANCE, 1, only -> governance.bytes()));
+        var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
+        sink.accept(new Checkpoint(
+                        genesis.hash(), 0, Anchor.of(genesis), summary.posts().count())
+                .toRun());
+        return genesis;
+    }
+
+    /** Waits for the threads that are still writing. */
+    @Override
+    public void close() {
+        posts.close();
+    }
+
+    private StateSummary.Extent write(Table table, int count, IntFunction<byte[]> record) {
+        var tree = new DenseTree();
+        while (tree.size() < count) {
+            var records = new Run.Builder(table);
+            for (int number = tree.size(); number < count && records.size() < RECORDS_PER_RUN; number++) {
+                records.add(number, record.apply(number));
+            }
+            Run run = records.build();
+            tree.set(Nodes.hashing(run));
+            sink.accept(run);
+        }
+        return new StateSummary.Extent(count, tree.root());
+    }
+
+    private void checkExist(long account, long space) {
+        check(account >= 0 && account < accounts.size(), "there is no such account");
+        check(space >= 0 && space < spaces.size(), "there is no such space");
+    }
+
+    private static void check(boolean condition, String reason) {
+        if (!condition) {
+            throw new IllegalArgumentException(reason);
+        }
+    }
+}

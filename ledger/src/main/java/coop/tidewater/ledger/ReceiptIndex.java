@@ -1,0 +1,98 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * Says in which blocks to look for an action. An action costs 8 bytes, appended to one of a segment's buckets: part of
+ * its id, and its block's height. Each checkpoint saves a segment over the oldest in a ring, so the index never grows.
+ * Its answers are only hints, which is why neither a collision nor a bucket left from the last lap can do harm.
+ */
+final class ReceiptIndex {
+    /** With a checkpoint every 2^18 actions this is 33 million of them: 14 minutes at 40,000 a second. */
+    static final int SEGMENTS = 128;
+
+    private static final int BUCKETS = 1024;
+    private static final long LOW_HALF = 0xffff_ffffL;
+
+    private final WriteBehind disk;
+    private final Map<Integer, Encoder> openBuckets = new HashMap<>();
+    private long savedSegments;
+    private long newestHeight;
+
+    ReceiptIndex(WriteBehind disk, long savedSegments, long newestHeight) {
+        this.disk = disk;
+        this.savedSegments = savedSegments;
+        this.newestHeight = newestHeight;
+    }
+
+    synchronized void add(Receipts block) {
+        newestHeight = block.block().header().height();
+        for (int i = 0; i < block.size(); i++) {
+            Hash id = block.actionId(i);
+            openBuckets
+                    .computeIfAbsent(bucketOf(id), bucket -> new Encoder(16))
+                    .fixed64((id.second() & ~LOW_HALF) | (newestHeight & LOW_HALF));
+        }
+    }
+
+    /** Ends the open segment. {@code save} must make it readable from the disk. */
+    synchronized void closeSegment(Consumer<Run> save) {
+        var segment = new TreeMap<Long, byte[]>();
+        openBuckets.forEach((bucket, entries) -> segment.put(keyOf(savedSegments, bucket), entries.toBytes()));
+        save.accept(Run.of(Table.RECEIPT_INDEX, segment));
+        openBuckets.clear();
+        savedSegments++;
+    }
+
+    /** Offers the heights that may hold this action, newest segment first, until one does. */
+    <T> Optional<T> search(Hash id, LongFunction<Optional<T>> lookAt) {
+        int bucket = bucketOf(id);
+        byte[] open;
+        long saved;
+        long newest;
+        synchronized (this) {
+            Encoder entries = openBuckets.get(bucket);
+            open = entries == null ? new byte[0] : entries.toBytes();
+            saved = savedSegments;
+            newest = newestHeight;
+        }
+        Optional<T> found = search(open, id, newest, lookAt);
+        for (long segment = saved - 1; found.isEmpty() && segment >= Math.max(0, saved - SEGMENTS); segment--) {
+            found = disk.get(Table.RECEIPT_INDEX, keyOf(segment, bucket))
+                    .flatMap(entries -> search(entries, id, newest, lookAt));
+        }
+        return found;
+    }
+
+    private static <T> Optional<T> search(byte[] bucket, Hash id, long newestHeight, LongFunction<Optional<T>> lookAt) {
+        for (var entries = new Decoder(bucket); entries.remaining() > 0; ) {
+            long entry = entries.fixed64();
+            if (((entry ^ id.second()) & ~LOW_HALF) == 0) {
+                Optional<T> found = lookAt.apply(newestHeight - ((newestHeight - entry) & LOW_HALF));
+                if (found.isPresent()) {
+                    return found;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static int bucketOf(Hash id) {
+        return Math.floorMod(id.first(), BUCKETS);
+    }
+
+    private static long keyOf(long segment, int bucket) {
+        return (segment % SEGMENTS) * BUCKETS + bucket;
+    }
+}

@@ -1,0 +1,210 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proposal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What the operators decide together. A change of seats takes effect among the operators at once, and among the nodes
+ * when the block ends: however many changes a block holds, it gives one new roster, of the next epoch.
+ */
+final class Council {
+    private final Records records;
+    private final long timeMillis;
+    private final Roster epochRoster;
+
+    Council(Records records, long timeMillis) {
+        this.records = records;
+        this.timeMillis = timeMillis;
+        this.epochRoster = records.governance().roster();
+    }
+
+    /** The roster that ordered this block. */
+    Roster epochRoster() {
+        return epochRoster;
+    }
+
+    Governance governance() {
+        return records.governance();
+    }
+
+    void change(UnaryOperator<Governance> change) {
+        records.setGovernance(change.apply(governance()));
+    }
+
+    Optional<Integer> seatOperatedBy(Signer signer) {
+        return governance().operators().stream()
+                .filter(operator -> operator.account() == signer.number())
+                .map(Governance.Operator::seat)
+                .filter(this::isSeated)
+                .findFirst();
+    }
+
+    Outcome asOperator(Signer signer, Function<Integer, Outcome> act) {
+        return seatOperatedBy(signer).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
+    }
+
+    Outcome propose(int seat, Change change) {
+        Verdict verdict = check(change);
+        if (verdict != Verdict.DONE) {
+            return Outcome.of(verdict);
+        }
+        List<Proposal> own =
+                openProposals().filter(proposal -> proposal.proposer() == seat).toList();
+        if (own.size() == Proposal.MAX_OPEN_PER_OPERATOR) {
+            withdraw(own.getFirst());
+        }
+        var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
+        keep(Stream.concat(openProposals(), Stream.of(proposal)));
+        change(governance -> governance.withProposalCount(proposal.number() + 1));
+        return Outcome.creating(proposal.number());
+    }
+
+    Outcome approve(int seat, long number) {
+        if (find(number).isEmpty()) {
+            return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
+        }
+        keep(openProposals().map(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal));
+        return Outcome.DONE;
+    }
+
+    Outcome enact(long number) {
+        return Outcome.of(find(number).map(this::enact).orElse(Verdict.NO_SUCH_PROPOSAL));
+    }
+
+    private Verdict enact(Proposal proposal) {
+        // Approvals go when their operator does, so all of these are by the present operators.
+        if (proposal.approvers().size() < governance().roster().supermajority()) {
+            return Verdict.APPROVALS_LACKING;
+        }
+        Verdict verdict = check(proposal.change());
+        if (verdict != Verdict.DONE) {
+            return verdict;
+        }
+        // This check takes a millisecond, so it is made only for a supermajority, and only once.
+        withdraw(proposal);
+        if (!provesPossession(proposal.change())) {
+            return Verdict.POSSESSION_UNPROVED;
+        }
+        switch (proposal.change()) {
+            case Change.Admit(Candidate candidate) -> seat(candidate.seat());
+            case Change.Replace(Candidate candidate) -> seat(candidate.seat());
+            case Change.Remove(int seat) -> unseat(seat);
+            case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
+        }
+        return Verdict.DONE;
+    }
+
+    /** Asked when a change is proposed, and again when it is enacted, since others may have come between. */
+    private Verdict check(Change change) {
+        int size = governance().roster().size();
+        return switch (change) {
+            case Change.Admit(Candidate candidate)
+            when isSeated(candidate.seat().id()) -> Verdict.SEAT_TAKEN;
+            case Change.Admit admit when size == Roster.MAX_SEATS -> Verdict.TOO_MANY_SEATS;
+            case Change.Admit(Candidate candidate) -> checkKeys(candidate.seat());
+            case Change.Replace(Candidate candidate)
+            when !isSeated(candidate.seat().id()) -> Verdict.NO_SUCH_SEAT;
+            case Change.Replace(Candidate candidate) -> checkKeys(candidate.seat());
+            case Change.Remove(int seat) when !isSeated(seat) -> Verdict.NO_SUCH_SEAT;
+            case Change.Remove remove -> size > Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
+            case Change.Issue issue
+            when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
+            case Change.Issue issue ->
+                issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
+        };
+    }
+
+    private Verdict checkKeys(Seat seat) {
+        if (governance().hasConvicted(seat.nodeKey())) {
+            return Verdict.KEY_DISGRACED;
+        }
+        boolean inUse = seatsOtherThan(seat.id())
+                .anyMatch(other -> other.nodeKey().equals(seat.nodeKey())
+                        || other.blockKey().equals(seat.blockKey()));
+        return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
+    }
+
+    private static boolean provesPossession(Change change) {
+        return switch (change) {
+            case Change.Admit(Candidate candidate) -> candidate.possessesItsBlockKey();
+            case Change.Replace(Candidate candidate) -> candidate.possessesItsBlockKey();
+            default -> true;
+        };
+    }
+
+    private void issue(long recipient, long amount) {
+        change(governance -> governance.withSupply(governance.supply() + amount));
+        records.accounts().change(recipient, account -> account.withBalance(account.balance() + amount));
+    }
+
+    /** A new operator key gets a new account, so that no vote can take over an account that holds credits. */
+    private void seat(Seat seat) {
+        boolean sameOperator = governance()
+                .operatorAccount(seat.id())
+                .flatMap(records.accounts()::get)
+                .filter(account -> account.key().equals(seat.operatorKey()))
+                .isPresent();
+        if (!sameOperator) {
+            forgetOperator(seat.id());
+            long account = records.accounts().add(Account.member(seat.operatorKey(), seat.id(), 0));
+            change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
+        }
+        setSeats(Stream.concat(seatsOtherThan(seat.id()), Stream.of(seat)));
+    }
+
+    void unseat(int seat) {
+        forgetOperator(seat);
+        setSeats(seatsOtherThan(seat));
+    }
+
+    /** Its approvals lapse, and so do its proposals unless another operator has approved them. */
+    private void forgetOperator(int seat) {
+        keep(openProposals()
+                .map(proposal -> proposal.withoutApprovalOf(seat))
+                .filter(proposal -> !proposal.approvers().isEmpty()));
+    }
+
+    private void setSeats(Stream<Seat> seats) {
+        var next = new Roster(
+                epochRoster.epoch() + 1,
+                seats.sorted(Comparator.comparingInt(Seat::id)).toList());
+        change(governance -> governance.withRoster(next));
+    }
+
+    private Stream<Seat> seatsOtherThan(int id) {
+        return governance().roster().seats().stream().filter(seat -> seat.id() != id);
+    }
+
+    private boolean isSeated(int id) {
+        return governance().roster().creatorOf(id) >= 0;
+    }
+
+    private Stream<Proposal> openProposals() {
+        return governance().proposals().stream().filter(proposal -> proposal.isOpenAt(timeMillis));
+    }
+
+    private Optional<Proposal> find(long number) {
+        return openProposals().filter(proposal -> proposal.number() == number).findFirst();
+    }
+
+    private void withdraw(Proposal withdrawn) {
+        keep(openProposals().filter(proposal -> proposal.number() != withdrawn.number()));
+    }
+
+    private void keep(Stream<Proposal> proposals) {
+        change(governance -> governance.withProposals(proposals.toList()));
+    }
+}

@@ -1,0 +1,115 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Role;
+import java.util.Optional;
+
+/**
+ * The co-ops' rules, for one block: its evidence, then its actions in order, then {@link #close}. They depend on nothing
+ * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
+ */
+public final class Rules {
+    private final Records records;
+    private final Records.Array<Account> accounts;
+    private final long timeMillis;
+    private final SpaceRules spaces;
+    private final Council council;
+    private final Court court;
+
+    public Rules(Records records, Genesis.Discipline discipline, long height, long timeMillis) {
+        this.records = records;
+        this.accounts = records.accounts();
+        this.timeMillis = timeMillis;
+        this.spaces = new SpaceRules(records, timeMillis);
+        this.council = new Council(records, timeMillis);
+        this.court = new Court(council, discipline, height, timeMillis);
+    }
+
+    /** Takes evidence that is known to hold, and says whether it convicted anyone who was not convicted before. */
+    public boolean hear(Evidence evidence) {
+        return court.convict(evidence.creator());
+    }
+
+    /** Applies an action whose signature is known to hold. Empty if it takes no position, and then nothing has changed. */
+    public Optional<Outcome> apply(Action action) {
+        Optional<Account> account = accounts.get(action.signer());
+        if (Standing.of(action, account, timeMillis) != Standing.OPEN) {
+            return Optional.empty();
+        }
+        var signer = new Signer(action.signer(), account.orElseThrow());
+        signer.account().used().add(action.number());
+        accounts.set(signer.number(), signer.account());
+        return Optional.of(perform(signer, action.operation()));
+    }
+
+    /** Ends the block, and gives the roster for the next: if that is of a new epoch, this block is its epoch's last. */
+    public Roster close() {
+        court.suspendIfDue();
+        return records.governance().roster();
+    }
+
+    private Outcome perform(Signer signer, Operation operation) {
+        return switch (operation) {
+            case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
+            case Operation.Enrol(PublicKey key) -> enrol(signer, key);
+            case Operation.RotateKey(PublicKey key) -> Outcome.of(rotateKey(signer, key));
+            case Operation.CreateSpace(String name, boolean open) -> spaces.create(signer, name, open);
+            case Operation.Invite(long space, long member) -> Outcome.of(spaces.invite(signer, space, member));
+            case Operation.Join(long space) -> Outcome.of(spaces.join(signer, space));
+            case Operation.Leave(long space) -> Outcome.of(spaces.leave(signer, space));
+            case Operation.SetRole(long space, long member, Role role) ->
+                Outcome.of(spaces.setRole(signer, space, member, role));
+            case Operation.Publish(long space, byte[] body) -> spaces.publish(signer, space, body);
+            case Operation.Erase(long post) -> Outcome.of(spaces.erase(signer, post));
+            case Operation.AppointSteward(PublicKey key) ->
+                council.asOperator(signer, seat -> appointSteward(seat, key));
+            case Operation.Propose(Change change) -> council.asOperator(signer, seat -> council.propose(seat, change));
+            case Operation.Approve(long proposal) ->
+                council.asOperator(signer, seat -> council.approve(seat, proposal));
+            case Operation.Enact(long proposal) -> council.asOperator(signer, seat -> council.enact(proposal));
+        };
+    }
+
+    private Verdict transfer(Signer payer, long recipient, long amount) {
+        if (accounts.get(recipient).isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (payer.account().balance() < amount) {
+            return Verdict.INSUFFICIENT_FUNDS;
+        }
+        accounts.change(payer.number(), account -> account.withBalance(account.balance() - amount));
+        // The sum of all balances is the supply, which fits in a long.
+        accounts.change(recipient, account -> account.withBalance(Math.addExact(account.balance(), amount)));
+        return Verdict.DONE;
+    }
+
+    private Outcome enrol(Signer steward, PublicKey key) {
+        if (!steward.account().steward()) {
+            return Outcome.of(Verdict.NOT_A_STEWARD);
+        }
+        return Outcome.creating(
+                accounts.add(Account.member(key, steward.account().coop(), 0)));
+    }
+
+    private Outcome appointSteward(int coop, PublicKey key) {
+        return Outcome.creating(accounts.add(Account.steward(key, coop, 0)));
+    }
+
+    private Verdict rotateKey(Signer signer, PublicKey key) {
+        if (council.seatOperatedBy(signer).isPresent()) {
+            return Verdict.KEY_HELD_BY_ROSTER;
+        }
+        accounts.change(signer.number(), account -> account.withKey(key));
+        return Verdict.DONE;
+    }
+}

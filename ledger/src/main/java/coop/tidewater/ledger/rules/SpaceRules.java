@@ -1,0 +1,151 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Roles;
+import coop.tidewater.protocol.state.Space;
+import java.util.Optional;
+
+/** Spaces, roles and posts. A space that has an admin never loses its last. */
+final class SpaceRules {
+    private final Records.Array<Account> accounts;
+    private final Records.Array<Space> spaces;
+    private final Records.Posts posts;
+    private final long timeMillis;
+
+    SpaceRules(Records records, long timeMillis) {
+        this.accounts = records.accounts();
+        this.spaces = records.spaces();
+        this.posts = records.posts();
+        this.timeMillis = timeMillis;
+    }
+
+    Outcome create(Signer founder, String name, boolean open) {
+        if (isInTooManySpaces(founder)) {
+            return Outcome.of(Verdict.TOO_MANY_SPACES);
+        }
+        long space = spaces.add(Space.empty(name, open));
+        changeRole(founder.number(), space, Optional.of(Role.ADMIN));
+        return Outcome.creating(space);
+    }
+
+    Verdict invite(Signer host, long space, long guest) {
+        Optional<Account> account = accounts.get(guest);
+        if (spaces.get(space).isEmpty()) {
+            return Verdict.NO_SUCH_SPACE;
+        }
+        if (!holds(host, space, Role.ADMIN) && !holds(host, space, Role.MODERATOR)) {
+            return Verdict.NOT_A_MODERATOR;
+        }
+        if (account.isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (account.get().isIn(space)) {
+            return Verdict.ALREADY_IN_SPACE;
+        }
+        if (account.get().roles().without(space).invitationCount() >= Roles.MAX_INVITATIONS) {
+            return Verdict.TOO_MANY_INVITATIONS;
+        }
+        return changeRole(guest, space, Optional.of(Role.INVITED));
+    }
+
+    Verdict join(Signer member, long space) {
+        Optional<Space> found = spaces.get(space);
+        if (found.isEmpty()) {
+            return Verdict.NO_SUCH_SPACE;
+        }
+        if (member.account().isIn(space)) {
+            return Verdict.ALREADY_IN_SPACE;
+        }
+        if (!found.get().open() && !holds(member, space, Role.INVITED)) {
+            return Verdict.NOT_INVITED;
+        }
+        if (isInTooManySpaces(member)) {
+            return Verdict.TOO_MANY_SPACES;
+        }
+        return changeRole(member.number(), space, Optional.of(Role.MEMBER));
+    }
+
+    Verdict leave(Signer member, long space) {
+        if (spaces.get(space).isEmpty()) {
+            return Verdict.NO_SUCH_SPACE;
+        }
+        if (member.account().roleIn(space).isEmpty()) {
+            return Verdict.NOT_IN_SPACE;
+        }
+        return changeRole(member.number(), space, Optional.empty());
+    }
+
+    Verdict setRole(Signer admin, long space, long member, Role role) {
+        Optional<Account> account = accounts.get(member);
+        if (spaces.get(space).isEmpty()) {
+            return Verdict.NO_SUCH_SPACE;
+        }
+        if (!holds(admin, space, Role.ADMIN)) {
+            return Verdict.NOT_AN_ADMIN;
+        }
+        if (account.isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (!account.get().isIn(space)) {
+            return Verdict.NOT_IN_SPACE;
+        }
+        return changeRole(member, space, Optional.of(role));
+    }
+
+    Outcome publish(Signer author, long space, byte[] body) {
+        Optional<Space> found = spaces.get(space);
+        if (found.isEmpty()) {
+            return Outcome.of(Verdict.NO_SUCH_SPACE);
+        }
+        if (!author.account().isIn(space)) {
+            return Outcome.of(Verdict.NOT_IN_SPACE);
+        }
+        var post = new Post(space, author.number(), timeMillis, found.get().newestPost(), Optional.of(Hash.of(body)));
+        long number = posts.add(post, body);
+        spaces.set(space, found.get().withPost(number));
+        return Outcome.creating(number);
+    }
+
+    Verdict erase(Signer author, long number) {
+        Optional<Post> post = posts.get(number);
+        if (post.isEmpty()) {
+            return Verdict.NO_SUCH_POST;
+        }
+        if (post.get().author() != author.number()) {
+            return Verdict.NOT_THE_AUTHOR;
+        }
+        if (post.get().isErased()) {
+            return Verdict.ALREADY_ERASED;
+        }
+        posts.erase(number, post.get().erased());
+        return Verdict.DONE;
+    }
+
+    /** The one place where a role changes, so the space's counts always agree with the accounts. */
+    private Verdict changeRole(long member, long space, Optional<Role> role) {
+        Account account = accounts.get(member).orElseThrow();
+        Space before = spaces.get(space).orElseThrow();
+        Space after = before.withRoleChange(account.roleIn(space), role);
+        if (before.admins() > 0 && after.admins() == 0) {
+            return Verdict.LAST_ADMIN;
+        }
+        Roles roles = account.roles();
+        accounts.set(
+                member, account.withRoles(role.isPresent() ? roles.with(space, role.get()) : roles.without(space)));
+        spaces.set(space, after);
+        return Verdict.DONE;
+    }
+
+    private static boolean holds(Signer signer, long space, Role role) {
+        return signer.account().roleIn(space).equals(Optional.of(role));
+    }
+
+    private static boolean isInTooManySpaces(Signer signer) {
+        return signer.account().roles().spaceCount() >= Roles.MAX_SPACES;
+    }
+}

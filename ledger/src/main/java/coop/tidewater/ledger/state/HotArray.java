@@ -1,0 +1,105 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.tree.Nodes;
+import coop.tidewater.ledger.tree.TrailingTree;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.StateRecord;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * One of the state's arrays, wholly in memory. The writer sees three layers: the records that the open block has
+ * touched, over those of the blocks that are not yet certified, over the certified ones. Readers see only the last.
+ */
+final class HotArray<T extends StateRecord> implements Records.Array<T> {
+    private final Table table;
+    private final Function<Decoder, T> decode;
+    private final TrailingTree tree = new TrailingTree();
+    private final RecordCells certified = new RecordCells();
+    private final Deque<Run> uncertifiedNewestFirst = new ArrayDeque<>();
+    private Map<Long, T> touched = new HashMap<>();
+    private long count;
+
+    HotArray(Store store, Table table, Function<Decoder, T> decode) {
+        this.table = table;
+        this.decode = decode;
+        store.scan(table, records -> {
+            if (records.size() > 0 && records.key(records.size() - 1) != certified.size() + records.size() - 1L) {
+                throw StoreException.damaged("records are missing from " + table);
+            }
+            certified.set(records);
+            tree.load(Nodes.hashing(records));
+        });
+        this.count = certified.size();
+    }
+
+    /** A record is decoded once in a block. Whether it was changed is not tracked: writing it back does no harm. */
+    @Override
+    public Optional<T> get(long number) {
+        return number < count ? Optional.of(touched.computeIfAbsent(number, this::untouched)) : Optional.empty();
+    }
+
+    private T untouched(long number) {
+        return Decoder.whole(Run.find(uncertifiedNewestFirst, number).orElseGet(() -> certified.get(number)), decode);
+    }
+
+    @Override
+    public void set(long number, T record) {
+        touched.put(Objects.checkIndex(number, count), record);
+    }
+
+    @Override
+    public long add(T record) {
+        touched.put(count, record);
+        return count++;
+    }
+
+    /** Closes the open block. */
+    StateSummary.Extent seal() {
+        var changes = new Run.Builder(table);
+        for (long number :
+                touched.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
+            changes.add(number, Objects.requireNonNull(touched.get(number))::encode);
+        }
+        touched = HashMap.newHashMap(touched.size());
+        uncertifiedNewestFirst.addFirst(changes.build());
+        return new StateSummary.Extent(count, tree.apply(Nodes.hashing(uncertifiedNewestFirst.getFirst())));
+    }
+
+    /** Shows readers the oldest uncertified block, and gives the records that it changed. */
+    Run certifyOldest() {
+        Run changes = uncertifiedNewestFirst.removeLast();
+        certified.set(changes);
+        tree.certifyOldest();
+        return changes;
+    }
+
+    StateSummary.Extent certifiedExtent() {
+        return new StateSummary.Extent(certified.size(), tree.certified().root());
+    }
+
+    Optional<byte[]> certifiedBytes(long number) {
+        return number >= 0 && number < certified.size() ? Optional.of(certified.get(number)) : Optional.empty();
+    }
+
+    /** The certified record with its path; nothing if there is no such record. */
+    List<StateProof.Leaf> prove(long number) {
+        return certifiedBytes(number)
+                .map(record ->
+                        List.of(new StateProof.Leaf(record, tree.certified().path((int) number))))
+                .orElse(List.of());
+    }
+}

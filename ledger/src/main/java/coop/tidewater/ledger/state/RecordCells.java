@@ -1,0 +1,63 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.tree.Cells;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** An array of encoded records. Most fit in a cell, and are overwritten in place; the few long ones lie beside. */
+public final class RecordCells {
+    private static final int CELL_BYTES = 96;
+    /** A cell starts with its record's length, or with this. */
+    private static final byte ELSEWHERE = -1;
+
+    private final Cells cells = new Cells(CELL_BYTES);
+    private final Map<Integer, byte[]> longRecords = new HashMap<>();
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] get(long number) {
+        int cell = (int) Objects.checkIndex(number, size);
+        byte[] chunk = cells.chunk(cell);
+        int start = cells.offset(cell) + 1;
+        byte length = chunk[start - 1];
+        return length == ELSEWHERE
+                ? Objects.requireNonNull(longRecords.get(cell))
+                : Arrays.copyOfRange(chunk, start, start + length);
+    }
+
+    public void set(Run records) {
+        for (int i = 0; i < records.size(); i++) {
+            set(records.key(i), records.values(), records.start(i), records.length(i));
+        }
+    }
+
+    /** Replaces a record, or appends the next one. */
+    public void set(long number, byte[] record) {
+        set(number, record, 0, record.length);
+    }
+
+    private void set(long number, byte[] source, int start, int length) {
+        int cell = (int) Objects.checkIndex(number, size + 1L);
+        if (cell == size) {
+            cells.reserve(++size);
+        }
+        byte[] chunk = cells.chunk(cell);
+        int offset = cells.offset(cell);
+        if (length >= CELL_BYTES) {
+            chunk[offset] = ELSEWHERE;
+            longRecords.put(cell, Arrays.copyOfRange(source, start, start + length));
+            return;
+        }
+        if (chunk[offset] == ELSEWHERE) {
+            longRecords.remove(cell);
+        }
+        chunk[offset] = (byte) length;
+        System.arraycopy(source, start, chunk, offset + 1, length);
+    }
+}

@@ -1,0 +1,201 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+
+/**
+ * The authenticated state. The writer runs a block's actions on it as {@link Records}, {@linkplain #seal seals} the
+ * block, and later {@linkplain #certifyOldest certifies} it. Readers see the newest certified block and nothing newer;
+ * they are kept out only while that block changes, and never make the writer wait for the disk.
+ */
+public final class State implements Records {
+    private record Sealed(StateSummary summary, Governance governance) {}
+
+    private final HotArray<Account> accounts;
+    private final HotArray<Space> spaces;
+    private final HotArray<Governance> governanceArray;
+    private final PostArray posts;
+    private final Queue<Sealed> uncertified = new ArrayDeque<>();
+    private Governance governance;
+
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private volatile Sealed certified;
+    private volatile Anchor anchor;
+
+    /** Loads the state that the store holds for this block, and checks it against the block's state root. */
+    public State(Store store, WriteBehind disk, Anchor anchor, long postCount) {
+        this.accounts = new HotArray<>(store, Table.ACCOUNTS, Account::decode);
+        this.spaces = new HotArray<>(store, Table.SPACES, Space::decode);
+        this.governanceArray = new HotArray<>(store, Table.GOVERNANCE, Governance::decode);
+        this.posts = new PostArray(store, disk, postCount);
+        var summary = new StateSummary(
+                accounts.certifiedExtent(),
+                spaces.certifiedExtent(),
+                new StateSummary.Extent(postCount, posts.certifiedRoot()),
+                governanceArray.certifiedExtent());
+        if (!summary.root().equals(anchor.header().stateRoot())) {
+            throw StoreException.damaged(
+                    "its state is not that of block " + anchor.header().height());
+        }
+        this.governance = Decoder.whole(governanceArray.certifiedBytes(0).orElseThrow(), Governance::decode);
+        this.certified = new Sealed(summary, governance);
+        this.anchor = anchor;
+    }
+
+    @Override
+    public Array<Account> accounts() {
+        return accounts;
+    }
+
+    @Override
+    public Array<Space> spaces() {
+        return spaces;
+    }
+
+    @Override
+    public Posts posts() {
+        return posts;
+    }
+
+    @Override
+    public Governance governance() {
+        return governance;
+    }
+
+    @Override
+    public void setGovernance(Governance changed) {
+        governance = changed;
+        governanceArray.set(0, changed);
+    }
+
+    /** Closes the open block, and gives its state root. */
+    public Hash seal() {
+        var summary = new StateSummary(accounts.seal(), spaces.seal(), posts.seal(), governanceArray.seal());
+        uncertified.add(new Sealed(summary, governance));
+        return summary.root();
+    }
+
+    /**
+     * Shows readers the oldest sealed block, and adds its changes to the batches that will save them.
+     *
+     * @param beforeReaders must make {@code withBlock} readable, since it has the bodies of the posts
+     */
+    public void certifyOldest(Anchor block, Batch withBlock, Batch atCheckpoint, Runnable beforeReaders) {
+        locked(lock.writeLock(), () -> {
+            atCheckpoint.add(accounts.certifyOldest());
+            atCheckpoint.add(spaces.certifyOldest());
+            atCheckpoint.add(governanceArray.certifyOldest());
+            posts.certifyOldest(withBlock, atCheckpoint);
+            beforeReaders.run();
+            certified = uncertified.remove();
+            anchor = block;
+        });
+    }
+
+    /** All that is certified can now be read from the disk. */
+    public void checkpointed() {
+        locked(lock.writeLock(), posts::checkpointed);
+    }
+
+    public Anchor anchor() {
+        return anchor;
+    }
+
+    public Governance certifiedGovernance() {
+        return certified.governance;
+    }
+
+    public long certifiedPostCount() {
+        return certified.summary.posts().count();
+    }
+
+    public Standing standing(Action action) {
+        record Seen(Optional<byte[]> signer, long timeMillis) {}
+        Seen seen = reading(() -> new Seen(
+                accounts.certifiedBytes(action.signer()), anchor.header().timeMillis()));
+        return Standing.of(action, seen.signer.map(bytes -> Decoder.whole(bytes, Account::decode)), seen.timeMillis);
+    }
+
+    public Answer read(Query<?> query) {
+        while (true) {
+            Begun begun = reading(() -> begin(query));
+            Optional<StateProof> proof =
+                    begun.post.isEmpty() ? Optional.of(begun.proof) : posts.complete(begun.proof, begun.post.get());
+            if (proof.isPresent()) {
+                return new Answer(proof.get(), begun.anchor);
+            }
+            // A later block may have changed the page or erased the body meanwhile. If none came, the disk is wrong.
+            if (reading(this::anchor).equals(begun.anchor)) {
+                throw StoreException.damaged("post " + begun.post.orElseThrow().post() + " is not as certified");
+            }
+        }
+    }
+
+    /** As much of an answer as memory holds. */
+    private record Begun(Anchor anchor, StateProof proof, Optional<PostArray.Lookup> post) {}
+
+    private Begun begin(Query<?> query) {
+        return switch (query) {
+            case Query.OfAccount(long account) -> begin(accounts.prove(account), Post.NONE);
+            case Query.OfSpace(long space) -> begin(spaces.prove(space), Post.NONE);
+            case Query.OfGovernance() -> begin(governanceArray.prove(0), Post.NONE);
+            case Query.OfPost(long post) -> begin(List.of(), post);
+            case Query.OfNewestPost(long space) -> begin(spaces.prove(space), newestPostOf(space));
+        };
+    }
+
+    private Begun begin(List<StateProof.Leaf> leaves, long post) {
+        boolean exists = post >= 0 && post < certifiedPostCount();
+        var proof = new StateProof(certified.summary, leaves, new byte[0]);
+        return new Begun(anchor, proof, exists ? Optional.of(posts.lookUp(post)) : Optional.empty());
+    }
+
+    private long newestPostOf(long space) {
+        return spaces.certifiedBytes(space)
+                .map(bytes -> Decoder.whole(bytes, Space::decode).newestPost())
+                .orElse(Post.NONE);
+    }
+
+    private <T> T reading(Supplier<T> read) {
+        lock.readLock().lock();
+        try {
+            return read.get();
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    private static void locked(Lock lock, Runnable change) {
+        lock.lock();
+        try {
+            change.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package coop.tidewater.ledger.store;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A disk in memory, for simulations and tests. It outlives the ledgers that are opened on it, and can lose power. */
+public final class MemoryStore implements Store {
+    private record Replaced(Table table, long key, byte @Nullable [] value) {}
+
+    private final Map<Table, SortedMap<Long, byte[]>> tables = new EnumMap<>(Table.class);
+    /** For each write since the last sync, what it replaced. */
+    private final List<List<Replaced>> unsynced = new ArrayList<>();
+
+    /** Another disk with the same contents, all synced. The values are shared. */
+    public synchronized MemoryStore copy() {
+        var copy = new MemoryStore();
+        tables.forEach((table, records) -> copy.tables.put(table, new TreeMap<>(records)));
+        return copy;
+    }
+
+    public synchronized int unsyncedWrites() {
+        return unsynced.size();
+    }
+
+    public void losePower() {
+        losePower(0);
+    }
+
+    /** Undoes the writes since the last sync, except the oldest few, which happened to reach the disk. */
+    public synchronized void losePower(int survivingWrites) {
+        while (unsynced.size() > survivingWrites) {
+            unsynced.removeLast().reversed().forEach(old -> put(old.table, old.key, old.value));
+        }
+        sync();
+    }
+
+    @Override
+    public synchronized Optional<byte[]> get(Table table, long key) {
+        return Optional.ofNullable(records(table).get(key));
+    }
+
+    @Override
+    public synchronized void scan(Table table, Consumer<Run> visitor) {
+        visitor.accept(Run.of(table, records(table)));
+    }
+
+    @Override
+    public synchronized void write(List<Run> runs) {
+        var replaced = new ArrayList<Replaced>();
+        for (Run run : runs) {
+            for (int i = 0; i < run.size(); i++) {
+                replaced.add(put(run.table(), run.key(i), run.length(i) == 0 ? null : run.value(i)));
+            }
+        }
+        unsynced.add(replaced);
+    }
+
+    @Override
+    public synchronized void sync() {
+        unsynced.clear();
+    }
+
+    @Override
+    public void close() {}
+
+    private Replaced put(Table table, long key, byte @Nullable [] value) {
+        return new Replaced(
+                table,
+                key,
+                value == null ? records(table).remove(key) : records(table).put(key, value));
+    }
+
+    private SortedMap<Long, byte[]> records(Table table) {
+        return tables.computeIfAbsent(table, absent -> new TreeMap<>());
+    }
+}

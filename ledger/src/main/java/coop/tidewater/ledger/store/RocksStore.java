@@ -1,0 +1,230 @@
+package coop.tidewater.ledger.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The store on a real disk: one RocksDB with a column family for each table, so that appends need no compaction. */
+public final class RocksStore implements Store {
+    static final int BLOCK_BYTES = 16 << 10;
+
+    private static final int CACHE_BYTES = 32 << 20;
+    private static final int MEMTABLE_BYTES = 32 << 20;
+    /** Bounds the time that RocksDB's own recovery takes. */
+    private static final int MAX_LOG_BYTES = 128 << 20;
+    /** Dirty pages are written as they come, or the event log's syncs would queue behind a whole file of them. */
+    private static final int BYTES_PER_WRITEBACK = 1 << 20;
+
+    private static final int SCAN_RECORDS = 1 << 15;
+
+    private final Path folder;
+    private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    /** A call into a closed RocksDB would crash the process, so closing waits for the calls under way. */
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+    private final WriteOptions unsynced;
+    private final RocksDB database;
+
+    private RocksStore(Path folder) throws RocksDBException {
+        this.folder = folder;
+        this.unsynced = own(new WriteOptions());
+        try {
+            this.database = own(RocksDB.open(databaseOptions(), folder.toString(), descriptors(), families));
+        } catch (RocksDBException e) {
+            close();
+            throw e;
+        }
+        families.forEach(this::own);
+    }
+
+    public static RocksStore open(Path folder) {
+        try {
+            Files.createDirectories(folder);
+            // Unpacked here under one name, so that a node that is often killed does not fill the temporary folder.
+            NativeLibraryLoader.getInstance()
+                    .loadLibrary(folder.toAbsolutePath().toString());
+            RocksDB.loadLibrary();
+            return new RocksStore(folder);
+        } catch (IOException | RocksDBException e) {
+            throw new StoreException("cannot open the ledger in " + folder, e);
+        }
+    }
+
+    private DBOptions databaseOptions() {
+        return own(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAllowFAllocate(false)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxTotalWalSize(MAX_LOG_BYTES)
+                .setBytesPerSync(BYTES_PER_WRITEBACK)
+                .setKeepLogFileNum(2);
+    }
+
+    private List<ColumnFamilyDescriptor> descriptors() {
+        var options = own(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockSize(BLOCK_BYTES)
+                        .setBlockCache(own(new LRUCache(CACHE_BYTES))));
+        Stream<byte[]> names =
+                Arrays.stream(Table.values()).map(table -> table.name().getBytes(StandardCharsets.UTF_8));
+        return Stream.concat(Stream.of(RocksDB.DEFAULT_COLUMN_FAMILY), names)
+                .map(name -> new ColumnFamilyDescriptor(name, options))
+                .toList();
+    }
+
+    /** Takes in a founding state, unless that is already done. Cut short by a crash, it is simply done again. */
+    public void foundFrom(FoundingFiles founding) {
+        if (get(Table.CHECKPOINT, 0).isPresent()) {
+            return;
+        }
+        founding.requireWhole();
+        for (Table table : Table.values()) {
+            List<String> files = founding.linkInto(folder, table);
+            if (!files.isEmpty()) {
+                run("take in the founding state", () -> {
+                    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+                        database.ingestExternalFile(family(table), files, options);
+                    }
+                });
+            }
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(Table table, long key) {
+        return call("read", () -> Optional.ofNullable(database.get(family(table), keyBytes(key))));
+    }
+
+    @Override
+    public void scan(Table table, Consumer<Run> visitor) {
+        run("scan", () -> {
+            try (var once = new ReadOptions().setFillCache(false);
+                    RocksIterator records = database.newIterator(family(table), once)) {
+                records.seekToFirst();
+                while (records.isValid()) {
+                    var piece = new Run.Builder(table);
+                    for (; piece.size() < SCAN_RECORDS && records.isValid(); records.next()) {
+                        piece.add(ByteBuffer.wrap(records.key()).getLong(), records.value());
+                    }
+                    visitor.accept(piece.build());
+                }
+                records.status();
+            }
+        });
+    }
+
+    @Override
+    public void write(List<Run> runs) {
+        run("write", () -> {
+            try (var batch = new WriteBatch()) {
+                for (Run run : runs) {
+                    addTo(batch, run);
+                }
+                database.write(unsynced, batch);
+            }
+        });
+    }
+
+    private void addTo(WriteBatch batch, Run run) throws RocksDBException {
+        ColumnFamilyHandle family = family(run.table());
+        for (int i = 0; i < run.size(); i++) {
+            if (run.length(i) == 0) {
+                batch.delete(family, keyBytes(run.key(i)));
+            } else {
+                batch.put(family, keyBytes(run.key(i)), run.value(i));
+            }
+        }
+    }
+
+    @Override
+    public void sync() {
+        run("sync", database::syncWal);
+    }
+
+    @Override
+    public void close() {
+        closing.writeLock().lock();
+        try {
+            while (!owned.isEmpty()) {
+                owned.pop().close();
+            }
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    static byte[] keyBytes(long key) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(key).array();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The families were opened in this order, after the default one.
+    private ColumnFamilyHandle family(Table table) {
+        return families.get(1 + table.ordinal());
+    }
+
+    private <T extends AbstractNativeReference> T own(T resource) {
+        owned.push(resource);
+        return resource;
+    }
+
+    private interface Call<T> {
+        T call() throws RocksDBException;
+    }
+
+    private interface Step {
+        void run() throws RocksDBException;
+    }
+
+    private void run(String verb, Step step) {
+        call(verb, () -> {
+            step.run();
+            return step;
+        });
+    }
+
+    private <T> T call(String verb, Call<T> call) {
+        closing.readLock().lock();
+        try {
+            if (owned.isEmpty()) {
+                throw new StoreException("the ledger is closed");
+            }
+            return call.call();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot " + verb + " in " + folder, e);
+        } finally {
+            closing.readLock().unlock();
+        }
+    }
+}

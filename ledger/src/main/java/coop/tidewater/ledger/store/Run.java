@@ -1,0 +1,126 @@
+package coop.tidewater.ledger.store;
+
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+
+/**
+ * Some of a table's records, in order of key; an empty value stands for a deletion. It never changes, and it is three
+ * arrays however many records it holds, so keeping it for a while costs the garbage collector next to nothing.
+ */
+public final class Run {
+    private final Table table;
+    private final long[] keys;
+    private final int[] ends;
+    private final byte[] values;
+
+    private Run(Table table, long[] keys, int[] ends, byte[] values) {
+        this.table = table;
+        this.keys = keys;
+        this.ends = ends;
+        this.values = values;
+    }
+
+    public static Run of(Table table, long key, byte[] value) {
+        return new Run(table, new long[] {key}, new int[] {value.length}, value);
+    }
+
+    public static Run of(Table table, long key, Consumer<Encoder> encode) {
+        return new Builder(table).add(key, encode).build();
+    }
+
+    public static Run of(Table table, SortedMap<Long, byte[]> records) {
+        var run = new Builder(table);
+        records.forEach(run::add);
+        return run.build();
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    public int size() {
+        return keys.length;
+    }
+
+    public long sizeBytes() {
+        return values.length + (long) size() * (Long.BYTES + Integer.BYTES);
+    }
+
+    public long key(int index) {
+        return keys[index];
+    }
+
+    public byte[] value(int index) {
+        return Arrays.copyOfRange(values, start(index), ends[index]);
+    }
+
+    /** All the values, end to end. Not a copy: never change it. */
+    public byte[] values() {
+        return values;
+    }
+
+    public int start(int index) {
+        return index == 0 ? 0 : ends[index - 1];
+    }
+
+    public int length(int index) {
+        return ends[index] - start(index);
+    }
+
+    /** The value in the newest of these runs that has the key. */
+    public static Optional<byte[]> find(Iterable<Run> newestFirst, long key) {
+        for (Run run : newestFirst) {
+            int index = Arrays.binarySearch(run.keys, key);
+            if (index >= 0) {
+                return Optional.of(run.value(index));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Takes records in ascending order of key. */
+    public static final class Builder {
+        private final Table table;
+        private final Encoder values = new Encoder();
+        private long[] keys = new long[4];
+        private int[] ends = new int[4];
+        private int size;
+
+        public Builder(Table table) {
+            this.table = table;
+        }
+
+        public Builder add(long key, byte[] value) {
+            return add(key, out -> out.raw(value));
+        }
+
+        public Builder add(long key, Consumer<Encoder> encode) {
+            if (size > 0 && key <= keys[size - 1]) {
+                throw new IllegalArgumentException("the keys of a run must ascend");
+            }
+            if (size == keys.length) {
+                keys = Arrays.copyOf(keys, 2 * size);
+                ends = Arrays.copyOf(ends, 2 * size);
+            }
+            encode.accept(values);
+            keys[size] = key;
+            ends[size++] = values.size();
+            return this;
+        }
+
+        public int size() {
+            return size;
+        }
+
+        public int valueBytes() {
+            return values.size();
+        }
+
+        public Run build() {
+            return new Run(table, Arrays.copyOf(keys, size), Arrays.copyOf(ends, size), values.toBytes());
+        }
+    }
+}

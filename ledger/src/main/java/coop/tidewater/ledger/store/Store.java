@@ -1,0 +1,21 @@
+package coop.tidewater.ledger.store;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The disk, as a ledger sees it. One thread writes; any may read. Failures are {@link StoreException}s. */
+public interface Store extends AutoCloseable {
+    Optional<byte[]> get(Table table, long key);
+
+    /** Visits a whole table in order of key, a piece at a time. */
+    void scan(Table table, Consumer<Run> visitor);
+
+    /** Writes all of the runs or none. Power loss may undo the writes since the last sync, but only from the newest back. */
+    void write(List<Run> runs);
+
+    void sync();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,89 @@
+package coop.tidewater.ledger.store;
+
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the disk off the writer's path. Batches reach the store in order, on the executor, and can be read from the
+ * moment that they are submitted. After one failure nothing more is written, so the store never has a hole.
+ */
+public final class WriteBehind {
+    /** When the disk is this far behind, the writer waits for it. */
+    private static final long MAX_WAITING_BYTES = 256 << 20;
+
+    private final Store store;
+    private final Executor executor;
+    private final Deque<Batch> newestFirst = new ConcurrentLinkedDeque<>();
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+    private volatile @Nullable Throwable failure;
+
+    public WriteBehind(Store store, Executor executor) {
+        this.store = store;
+        this.executor = executor;
+    }
+
+    /** Any thread may call this. */
+    public Optional<byte[]> get(Table table, long key) {
+        for (Batch batch : newestFirst) {
+            Optional<byte[]> value = batch.find(table, key);
+            if (value.isPresent()) {
+                return value.filter(bytes -> bytes.length > 0);
+            }
+        }
+        return store.get(table, key);
+    }
+
+    /** Never waits for the executor. The batch must not change from here on. */
+    public void submit(Batch batch) {
+        newestFirst.addFirst(batch);
+        waitingBytes.addAndGet(batch.sizeBytes());
+        enqueue(() -> {
+            store.write(batch.merged());
+            newestFirst.removeLast();
+            waitingBytes.addAndGet(-batch.sizeBytes());
+        });
+    }
+
+    /** Calls back once all that is submitted so far would survive power loss. */
+    public void sync(Runnable whenDurable) {
+        enqueue(() -> {
+            store.sync();
+            whenDurable.run();
+        });
+    }
+
+    /** Waits if the disk is too far behind, and throws if it has failed. */
+    public void awaitRoom() {
+        if (failure != null || waitingBytes.get() > MAX_WAITING_BYTES) {
+            drain();
+        }
+    }
+
+    /** Waits for all that is submitted, and throws if the disk has failed. */
+    public void drain() {
+        lastStep.join();
+        Throwable failed = failure;
+        if (failed != null) {
+            throw new StoreException("the ledger could not be written", failed);
+        }
+    }
+
+    private void enqueue(Runnable step) {
+        Runnable unlessFailed = () -> {
+            if (failure == null) {
+                step.run();
+            }
+        };
+        lastStep = lastStep.thenRunAsync(unlessFailed, executor).exceptionally(wrapped -> {
+            failure = Objects.requireNonNullElse(wrapped.getCause(), wrapped);
+            return null;
+        });
+    }
+}

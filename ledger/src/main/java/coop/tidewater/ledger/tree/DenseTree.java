@@ -1,0 +1,109 @@
+package coop.tidewater.ledger.tree;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * An RFC 6962 tree whose leaves can be changed and appended. A block's changes go in together, level by level, so a
+ * node that many of them share is hashed once.
+ */
+public final class DenseTree {
+    /** Every node that one update changed, leaves first. It brings a copy of the tree along without any hashing. */
+    record Patch(int size, List<Nodes> levels) {}
+
+    private final List<Cells> levels = new ArrayList<>();
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public Hash root() {
+        return size == 0 ? Merkle.EMPTY_ROOT : node(levels.size() - 1, 0);
+    }
+
+    public Hash leaf(int index) {
+        return node(0, Objects.checkIndex(index, size));
+    }
+
+    /** The leaf's sibling first. */
+    public List<Hash> path(int index) {
+        Objects.checkIndex(index, size);
+        var path = new ArrayList<Hash>(levels.size());
+        for (int level = 0; level < levels.size(); level++) {
+            int sibling = (index >>> level) ^ 1;
+            if (sibling < width(level)) {
+                path.add(node(level, sibling));
+            }
+        }
+        return path;
+    }
+
+    /** Sets these leaves. Those beyond the end must continue it without a gap. */
+    public void set(Nodes leaves) {
+        update(leaves);
+    }
+
+    Patch update(Nodes leaves) {
+        var changed = new ArrayList<Nodes>();
+        if (leaves.indexes.length > 0) {
+            size = Math.max(size, leaves.indexes[leaves.indexes.length - 1] + 1);
+            var hasher = new Hasher();
+            changed.add(leaves);
+            write(0, leaves);
+            for (int level = 0; width(level) > 1; level++) {
+                changed.add(parentsOf(changed.getLast(), level, hasher));
+                write(level + 1, changed.getLast());
+            }
+        }
+        return new Patch(size, changed);
+    }
+
+    void apply(Patch patch) {
+        size = patch.size;
+        for (int level = 0; level < patch.levels.size(); level++) {
+            write(level, patch.levels.get(level));
+        }
+    }
+
+    private Nodes parentsOf(Nodes children, int level, Hasher hasher) {
+        var parents = new Nodes(children.parentIndexes());
+        Cells cells = levels.get(level);
+        int width = width(level);
+        for (int i = 0; i < parents.indexes.length; i++) {
+            int left = 2 * parents.indexes[i];
+            if (left + 1 < width) {
+                hasher.node(cells.chunk(left), cells.offset(left), parents.hashes, i * Hash.BYTES);
+            } else {
+                // The last node of a level may have no sibling, and then moves up unchanged.
+                System.arraycopy(cells.chunk(left), cells.offset(left), parents.hashes, i * Hash.BYTES, Hash.BYTES);
+            }
+        }
+        return parents;
+    }
+
+    private void write(int level, Nodes nodes) {
+        if (level == levels.size()) {
+            levels.add(new Cells(Hash.BYTES));
+        }
+        Cells cells = levels.get(level);
+        cells.reserve(width(level));
+        for (int i = 0; i < nodes.indexes.length; i++) {
+            int index = nodes.indexes[i];
+            System.arraycopy(nodes.hashes, i * Hash.BYTES, cells.chunk(index), cells.offset(index), Hash.BYTES);
+        }
+    }
+
+    private int width(int level) {
+        return ((size - 1) >> level) + 1;
+    }
+
+    private Hash node(int level, int index) {
+        Cells cells = levels.get(level);
+        return Hash.decode(new Decoder(cells.chunk(index), cells.offset(index), Hash.BYTES));
+    }
+}
