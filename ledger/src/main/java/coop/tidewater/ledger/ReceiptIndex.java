@@ -22,7 +22,8 @@ final class ReceiptIndex {
     /** With a checkpoint every 2^18 actions this is 33 million of them: 14 minutes at 40,000 a second. */
     static final int SEGMENTS = 128;
 
-    private static final int BUCKETS = 1024;
+    static final int BUCKETS = 1024;
+
     private static final long LOW_HALF = 0xffff_ffffL;
 
     private final WriteBehind disk;

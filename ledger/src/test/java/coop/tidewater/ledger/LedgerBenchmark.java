@@ -1,0 +1,226 @@
+package coop.tidewater.ledger;
+
+import com.sun.management.OperatingSystemMXBean;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.StateSummary;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Times one ledger alone, without signatures, at 40,000 actions a second. It is a program, not a test:
+ *
+ * <pre>
+ * LedgerBenchmark found FOLDER MEMBERS POST_GIGABYTES
+ * LedgerBenchmark run FOLDER ACTIONS_PER_BLOCK SECONDS READS_PER_SECOND
+ * </pre>
+ *
+ * A run ends without closing the ledger, so the next starts as after a crash. Members are drawn uniformly, which is the
+ * worst case for the tree; the mix is that of a payout, with a fifth of the actions posts.
+ */
+final class LedgerBenchmark {
+    private static final int RATE = 40_000;
+    private static final int SPACES = 30_000;
+    private static final int TREASURIES = 300;
+    private static final int BODY_BYTES = 189;
+    private static final int CERTIFICATE_LAG_BLOCKS = 2;
+    private static final int WARM_UP_SECONDS = 10;
+    private static final PublicKey KEY = Town.keyOf(0).publicKey();
+    private static final Signature SIGNATURE = Signature.of(new byte[Signature.BYTES]);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Ledger ledger;
+    private final StateSummary founded;
+    private final int[] nextNumbers;
+    private final AtomicLong reads = new AtomicLong();
+
+    private LedgerBenchmark(Ledger ledger) {
+        this.ledger = ledger;
+        this.founded = ledger.read(new Query.OfAccount(0)).proof().summary();
+        this.nextNumbers =
+                new int[(int) ledger.governance().operators().getFirst().account()];
+        Arrays.fill(nextNumbers, (int) ledger.applied().position());
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path folder = Path.of(arguments[1]);
+        long start = System.nanoTime();
+        if (arguments[0].equals("found")) {
+            found(folder, Integer.parseInt(arguments[2]), Double.parseDouble(arguments[3]));
+            System.out.printf("founded in %.1f s%n", (System.nanoTime() - start) / 1e9);
+            return;
+        }
+        Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.resolve("genesis")));
+        Ledger ledger = Ledger.open(genesis, folder.resolve("founding"), folder.resolve("ledger"));
+        System.out.printf(
+                "opened in %.1f s at position %d%n",
+                (System.nanoTime() - start) / 1e9, ledger.applied().position());
+        new LedgerBenchmark(ledger)
+                .run(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static void found(Path folder, int members, double postGigabytes) throws IOException {
+        var random = new SplittableRandom(0);
+        try (Founding founding = Founding.inFolder(folder.resolve("founding"), 1)) {
+            IntStream.range(0, SPACES).forEach(space -> founding.addSpace("space " + space, true));
+            for (int member = 0; member < members; member++) {
+                founding.addAccount(Account.member(KEY, member % TREASURIES, 1_000_000_000));
+                for (long space : new long[] {member % SPACES, random.nextInt(SPACES), random.nextInt(SPACES)}) {
+                    founding.grant(member, space, Role.MEMBER);
+                }
+            }
+            var body = new byte[BODY_BYTES];
+            for (long bytes = 0; bytes < postGigabytes * 1e9; bytes += body.length) {
+                random.nextBytes(body);
+                founding.addPost(random.nextInt(SPACES), random.nextInt(members), body);
+            }
+            Roster roster = new Town().genesis.roster();
+            Files.write(
+                    folder.resolve("genesis"),
+                    founding.finish("benchmark", roster, Genesis.Discipline.STANDARD)
+                            .bytes());
+        }
+    }
+
+    private void run(int blockActions, int seconds, int readsPerSecond) {
+        Thread reader = Thread.ofPlatform().daemon().start(() -> read(readsPerSecond));
+        runBlocks(blockActions, WARM_UP_SECONDS);
+        long cpuBefore = processCpuNanos();
+        long readerBefore = THREADS.getThreadCpuTime(reader.threadId());
+        long pausedBefore = collectorMillis();
+        reads.set(0);
+        Timings timings = runBlocks(blockActions, seconds);
+        long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
+        long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
+        report("apply", timings.applyNanos, blockActions);
+        report("certify", timings.certifyNanos, blockActions);
+        System.out.printf(
+                "cores: %.2f writing (disk, collector and compiler included), %.2f for %d reads/s; collector %d ms%n",
+                ledgerNanos / 1e9 / seconds,
+                readerNanos / 1e9 / seconds,
+                reads.get() / seconds,
+                collectorMillis() - pausedBefore);
+        System.gc();
+        System.out.printf(
+                "live heap: %d MB%n",
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+    }
+
+    private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos) {}
+
+    private Timings runBlocks(int blockActions, int seconds) {
+        var apply = new long[seconds * RATE / blockActions];
+        var certify = new long[apply.length];
+        var uncertified = new ArrayDeque<Applied>();
+        long making = 0;
+        long start = System.nanoTime();
+        for (int block = 0; block < apply.length; block++) {
+            making -= THREADS.getCurrentThreadCpuTime();
+            var event = new CheckedEvent(
+                    Hash.ZERO,
+                    0,
+                    Stream.generate(this::action).limit(blockActions).toList(),
+                    List.of());
+            making += THREADS.getCurrentThreadCpuTime();
+            LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
+            long began = System.nanoTime();
+            uncertified.add(ledger.apply(0, ledger.applied().nextRound(), System.currentTimeMillis(), List.of(event))
+                    .orElseThrow());
+            apply[block] = System.nanoTime() - began;
+            if (uncertified.size() > CERTIFICATE_LAG_BLOCKS) {
+                ledger.certify(Town.certified(uncertified.remove()));
+            }
+            certify[block] = System.nanoTime() - began - apply[block];
+        }
+        uncertified.forEach(applied -> ledger.certify(Town.certified(applied)));
+        return new Timings(apply, certify, making);
+    }
+
+    private Action action() {
+        int member = random.nextInt(nextNumbers.length);
+        int kind = random.nextInt(100);
+        int signer = kind < 20 ? member % TREASURIES : member;
+        Operation operation;
+        if (kind < 20) {
+            operation = new Operation.Transfer(member, 1);
+        } else if (kind < 40) {
+            operation = new Operation.Transfer(member % TREASURIES, 1);
+        } else if (kind < 75) {
+            operation = new Operation.Transfer(random.nextInt(nextNumbers.length), 1);
+        } else if (kind < 95) {
+            operation = new Operation.Publish(member % SPACES, new byte[BODY_BYTES]);
+        } else {
+            operation = new Operation.Join(random.nextInt(SPACES));
+        }
+        return Action.create(
+                ledger.genesis().hash(),
+                signer,
+                KEY,
+                nextNumbers[signer]++,
+                Action.NO_EXPIRY,
+                operation,
+                message -> SIGNATURE);
+    }
+
+    /** Of a hundred reads, 3 are of an old post, 20 of a space's newest, and the rest of an account. */
+    private void read(int perSecond) {
+        var draws = new SplittableRandom(2);
+        long start = System.nanoTime();
+        for (long hundreds = 0; perSecond > 0; hundreds++) {
+            LockSupport.parkNanos(start + hundreds * 100_000_000_000L / perSecond - System.nanoTime());
+            for (int i = 0; i < 100; i++) {
+                ledger.read(
+                        i < 3
+                                ? new Query.OfPost(
+                                        draws.nextLong(founded.posts().count()))
+                                : i < 23
+                                        ? new Query.OfNewestPost(draws.nextInt(SPACES))
+                                        : new Query.OfAccount(draws.nextInt(nextNumbers.length)));
+            }
+            reads.addAndGet(100);
+        }
+    }
+
+    private static void report(String name, long[] nanos, int blockActions) {
+        Arrays.sort(nanos);
+        System.out.printf(
+                "%s: mean %.2f us/action; a block takes %.1f ms (median), %.1f (p99), %.1f (max)%n",
+                name,
+                Arrays.stream(nanos).average().orElseThrow() / 1e3 / blockActions,
+                nanos[nanos.length / 2] / 1e6,
+                nanos[nanos.length * 99 / 100] / 1e6,
+                nanos[nanos.length - 1] / 1e6);
+    }
+
+    private static long processCpuNanos() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    }
+
+    private static long collectorMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+}

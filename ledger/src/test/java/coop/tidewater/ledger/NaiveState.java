@@ -1,0 +1,114 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateRecord;
+import coop.tidewater.protocol.state.StateSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The state as its definition reads: lists of records, with every tree built afresh. */
+final class NaiveState implements Records {
+    final List<Account> accountList = new ArrayList<>();
+    final List<Space> spaceList = new ArrayList<>();
+    final List<Post> postList = new ArrayList<>();
+    final List<byte[]> bodies = new ArrayList<>();
+    private Governance governance;
+
+    /** Copies a ledger's state out through proved reads. */
+    NaiveState(Ledger ledger) {
+        readAll(ledger, Query.OfAccount::new).forEach(accountList::add);
+        readAll(ledger, Query.OfSpace::new).forEach(spaceList::add);
+        readAll(ledger, Query.OfPost::new).forEach(whole -> posts().add(whole.post(), whole.body()));
+        governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
+    }
+
+    private static <T> Stream<T> readAll(Ledger ledger, LongFunction<Query<T>> query) {
+        return LongStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> Town.read(ledger, query.apply(number)))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow);
+    }
+
+    Hash root() {
+        return new StateSummary(extent(accountList), extent(spaceList), extent(postList), extent(List.of(governance)))
+                .root();
+    }
+
+    private static StateSummary.Extent extent(List<? extends StateRecord> records) {
+        List<Hash> leaves =
+                records.stream().map(record -> Merkle.leafHash(record.bytes())).toList();
+        return new StateSummary.Extent(records.size(), MerkleTree.of(leaves).root());
+    }
+
+    @Override
+    public Array<Account> accounts() {
+        return new ListArray<>(accountList);
+    }
+
+    @Override
+    public Array<Space> spaces() {
+        return new ListArray<>(spaceList);
+    }
+
+    @Override
+    public Posts posts() {
+        return new Posts() {
+            @Override
+            public Optional<Post> get(long number) {
+                return new ListArray<>(postList).get(number);
+            }
+
+            @Override
+            public long add(Post post, byte[] body) {
+                bodies.add(body);
+                return new ListArray<>(postList).add(post);
+            }
+
+            @Override
+            public void erase(long number, Post erased) {
+                postList.set((int) number, erased);
+                bodies.set((int) number, new byte[0]);
+            }
+        };
+    }
+
+    @Override
+    public Governance governance() {
+        return governance;
+    }
+
+    @Override
+    public void setGovernance(Governance changed) {
+        governance = changed;
+    }
+
+    private record ListArray<T>(List<T> records) implements Array<T> {
+        @Override
+        public Optional<T> get(long number) {
+            return number < records.size() ? Optional.of(records.get((int) number)) : Optional.empty();
+        }
+
+        @Override
+        public void set(long number, T record) {
+            records.set((int) number, record);
+        }
+
+        @Override
+        public long add(T record) {
+            records.add(record);
+            return records.size() - 1L;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.rules.Rules;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Space;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Blocks of random actions, good and bad, with what the naive state makes of each. */
+final class RandomHistory {
+    record Step(long timeMillis, List<Action> actions, List<BlockBody.Entry> entries, Hash stateRoot) {}
+
+    final Town town = new Town();
+    final NaiveState naive = new NaiveState(town.open());
+    private final List<Step> steps = new ArrayList<>();
+    private final List<Action> sent = new ArrayList<>();
+    private final Random random;
+
+    RandomHistory(long seed, int blocks) {
+        this.random = new Random(seed);
+        for (int height = 1; height <= blocks; height++) {
+            town.pass(random.nextInt(100));
+            var rules = new Rules(naive, town.genesis.discipline(), height, town.nowMillis());
+            var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
+            for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
+                Action action =
+                        !sent.isEmpty() && random.nextInt(10) == 0 ? sent.get(random.nextInt(sent.size())) : fresh();
+                sent.add(action);
+                step.actions.add(action);
+                rules.apply(action).ifPresent(outcome -> step.entries.add(new BlockBody.Entry(action, outcome)));
+            }
+            rules.close();
+            steps.add(new Step(step.timeMillis, step.actions, step.entries, naive.root()));
+        }
+    }
+
+    int blocks() {
+        return steps.size();
+    }
+
+    Step step(long height) {
+        return steps.get((int) height - 1);
+    }
+
+    /** Applies the ledger's next block, and checks its root. */
+    Applied applyNext(Ledger ledger) {
+        long height = ledger.applied().height() + 1;
+        var event = new CheckedEvent(Hash.ZERO, 0, step(height).actions, List.of());
+        Applied applied = ledger.apply(0, height - 1, step(height).timeMillis, List.of(event))
+                .orElseThrow();
+        assertThat(applied.header().stateRoot()).isEqualTo(step(height).stateRoot);
+        assertThat(applied.header().actionsRoot())
+                .isEqualTo(new BlockBody(List.of(), step(height).entries)
+                        .actionsTree()
+                        .root());
+        return applied;
+    }
+
+    private Action fresh() {
+        int signer = random.nextInt(random.nextBoolean() ? 5 : naive.accountList.size());
+        PublicKey key = random.nextInt(30) == 0
+                ? someKey()
+                : naive.accountList.get(signer).key();
+        long expiryMillis = random.nextInt(10) == 0 ? town.nowMillis() + random.nextInt(-50, 50) : Action.NO_EXPIRY;
+        return town.unsigned(signer, key, town.nextNumber(signer) + random.nextInt(4), expiryMillis, operation());
+    }
+
+    private Operation operation() {
+        long account = random.nextInt(naive.accountList.size() + 1);
+        long space = random.nextBoolean() ? Town.COMMONS : random.nextInt(naive.spaceList.size() + 1);
+        return switch (random.nextInt(16)) {
+            case 0 -> new Operation.Enrol(someKey());
+            case 1 -> new Operation.RotateKey(someKey());
+            case 2 -> new Operation.CreateSpace("s".repeat(random.nextInt(Space.MAX_NAME_BYTES)), random.nextBoolean());
+            case 3 -> new Operation.Invite(space, account);
+            case 4, 5 -> new Operation.Join(space);
+            case 6 -> new Operation.Leave(space);
+            case 7 -> new Operation.SetRole(space, account, random.nextBoolean() ? Role.ADMIN : Role.MODERATOR);
+            case 8, 9, 10, 11 -> new Operation.Publish(space, Town.oldBody(random.nextLong()));
+            case 12 -> new Operation.Erase(random.nextInt(naive.postList.size() + 1));
+            case 13 -> new Operation.Erase(naive.postList.size() - 1L);
+            default -> new Operation.Transfer(account, 1 + random.nextInt(60));
+        };
+    }
+
+    private PublicKey someKey() {
+        return Town.keyOf(random.nextInt(100)).publicKey();
+    }
+}

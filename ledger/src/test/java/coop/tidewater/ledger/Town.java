@@ -1,0 +1,206 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A small network's founding, and the means to make its actions, events and certificates. */
+final class Town {
+    static final long FOUNDED_MILLIS = 1_000_000;
+    static final int MEMBERS = 12;
+    static final long STEWARD = 0;
+    static final long BALANCE = 100;
+    /** Open, with two admins (1 and 2) and one member (3), who wrote all the founding posts. */
+    static final long COMMONS = 0;
+
+    static final int OLD_POSTS = 300;
+
+    /** Certificates are checked before they reach a ledger, so any will do. */
+    private static final Certificate CERTIFICATE =
+            new Certificate(BitSet.valueOf(new byte[] {7}), BlsSignature.of(new byte[BlsSignature.BYTES]));
+
+    private static final Map<String, SigningKey> KEYS = new ConcurrentHashMap<>();
+
+    final MemoryStore founded = new MemoryStore();
+    final Genesis genesis;
+    private final Map<Long, Long> nextNumbers = new HashMap<>();
+    private long timeMillis = FOUNDED_MILLIS;
+
+    Town() {
+        this(4, Genesis.Discipline.STANDARD);
+    }
+
+    Town(int seats, Genesis.Discipline discipline) {
+        this.genesis = found(Founding.inStore(founded, FOUNDED_MILLIS), seats, discipline);
+    }
+
+    static Genesis found(Founding founding, int seats, Genesis.Discipline discipline) {
+        try (founding) {
+            founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), 7, BALANCE));
+            LongStream.range(1, MEMBERS)
+                    .forEach(i -> founding.addAccount(Account.member(keyOf(i).publicKey(), 7, BALANCE)));
+            founding.addSpace("commons", true);
+            founding.grant(1, COMMONS, Role.ADMIN);
+            founding.grant(2, COMMONS, Role.ADMIN);
+            founding.grant(3, COMMONS, Role.MEMBER);
+            IntStream.range(0, OLD_POSTS).forEach(i -> founding.addPost(COMMONS, 3, oldBody(i)));
+            var roster = new Roster(
+                    0,
+                    IntStream.range(0, seats)
+                            .mapToObj(id -> candidate(id, "node").seat())
+                            .toList());
+            return founding.finish("town", roster, discipline);
+        }
+    }
+
+    static byte[] oldBody(long post) {
+        return ("old post " + post).getBytes(StandardCharsets.UTF_8);
+    }
+
+    static SigningKey key(String name) {
+        return KEYS.computeIfAbsent(name, unknown -> SigningKey.fromSeed(seed(name)));
+    }
+
+    static SigningKey keyOf(long account) {
+        return key("account " + account);
+    }
+
+    /** The founding operators' accounts follow the members'. */
+    static long operator(int seat) {
+        return MEMBERS + seat;
+    }
+
+    /** Another {@code generation} has other node keys, and the same operator. */
+    static Candidate candidate(int id, String generation) {
+        BlsSecretKey blockKey = BlsSecretKey.fromSeed(seed(generation + id));
+        var seat = new Seat(
+                id,
+                key(generation + id).publicKey(),
+                blockKey.publicKey(),
+                keyOf(operator(id)).publicKey(),
+                "node" + id + ":1");
+        return new Candidate(seat, blockKey.provePossession());
+    }
+
+    private static byte[] seed(String name) {
+        return Hash.of(name.getBytes(StandardCharsets.UTF_8)).bytes();
+    }
+
+    static CertifiedHeader certified(Applied applied) {
+        return new CertifiedHeader(applied.header(), CERTIFICATE);
+    }
+
+    static <T> Optional<T> read(Ledger ledger, Query<T> query) {
+        var out = new Encoder();
+        ledger.read(query).encode(out);
+        return Decoder.whole(out.toBytes(), Answer::decode).open(query);
+    }
+
+    Ledger open() {
+        return Ledger.open(genesis, founded.copy());
+    }
+
+    void pass(long millis) {
+        timeMillis += millis;
+    }
+
+    long nowMillis() {
+        return timeMillis;
+    }
+
+    long nextNumber(long signer) {
+        return nextNumbers.merge(signer, 1L, Long::sum) - 1;
+    }
+
+    Action action(long signer, Operation operation) {
+        return action(signer, keyOf(signer), operation);
+    }
+
+    Action action(long signer, SigningKey key, Operation operation) {
+        return Action.sign(genesis.hash(), signer, key, nextNumber(signer), operation);
+    }
+
+    /** For tests of many actions, which skip the signatures as a replay does. */
+    Action unsigned(long signer, PublicKey key, long number, long expiryMillis, Operation operation) {
+        return Action.create(
+                genesis.hash(),
+                signer,
+                key,
+                number,
+                expiryMillis,
+                operation,
+                message -> Signature.of(new byte[Signature.BYTES]));
+    }
+
+    /** An event of a founding node. */
+    Event event(Roster roster, int seat, long round, Item... items) {
+        var slot = new Slot(roster.creatorOf(seat), round, 0);
+        return Event.create(
+                genesis.hash(),
+                roster.epoch(),
+                slot,
+                List.of(),
+                timeMillis,
+                Payload.of(List.of(items)),
+                hash -> key("node" + seat).sign(hash.bytes()));
+    }
+
+    Applied apply(Ledger ledger, List<CheckedEvent> events) {
+        BlockHeader last = ledger.applied();
+        return ledger.apply(last.nextEpoch(), last.nextRound(), timeMillis, events)
+                .orElseThrow();
+    }
+
+    Applied applyUnchecked(Ledger ledger, List<Action> actions) {
+        return apply(ledger, List.of(new CheckedEvent(Hash.ZERO, ledger.roster().epoch(), actions, List.of())));
+    }
+
+    /** Orders the items in one event of this seat's node, and certifies the block. */
+    Receipts order(Ledger ledger, int seat, Item... items) {
+        Event event = event(ledger.roster(), seat, ledger.applied().nextRound(), items);
+        return ledger.certify(
+                certified(apply(ledger, List.of(CheckedEvent.of(event, genesis.hash(), ledger.roster())))));
+    }
+
+    Receipts order(Ledger ledger, Action... actions) {
+        return order(ledger, 0, Arrays.stream(actions).map(Action::toItem).toArray(Item[]::new));
+    }
+
+    Outcome perform(Ledger ledger, long signer, Operation operation) {
+        return order(ledger, action(signer, operation)).outcome(0);
+    }
+}
