@@ -108,7 +108,10 @@ final class Election {
             return voter.previous().endorsed().contains(candidate.creator(), candidate.forkNumber());
         }
         Tally tally = tally(voter, distance, candidate);
-        return isCoinRound(distance) && !tally.reaches(supermajority) ? coin(voter.event) : tally.majority();
+        if (isCoinRound(distance) && !tally.reaches(supermajority)) {
+            return coin(voter.event);
+        }
+        return tally.majority();
     }
 
     /**

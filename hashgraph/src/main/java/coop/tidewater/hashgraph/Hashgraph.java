@@ -170,6 +170,11 @@ public final class Hashgraph {
                 : held.vertices.stream().map(vertex -> vertex.event).toList();
     }
 
+    /** The judges of a round that is held and was decided here. */
+    List<Event> judgesOf(long round) {
+        return rounds.get(round).judges.stream().map(vertex -> vertex.event).toList();
+    }
+
     /**
      * An event belongs to a round if it strongly sees a supermajority of the witnesses of the round before, and not of
      * that round. At the floor the round before is gone, and the event is taken at its word.

@@ -28,6 +28,7 @@ final class Ordering {
 
     /** Marks the round's events as ordered, and returns them. */
     OrderedRound apply(int supermajority) {
+        rounds.get(round).judges = judges;
         rounds.get(round).verdict = digestOfJudges();
         var events = new ArrayList<Event>();
         for (EventRef ref : rounds.get(round).page.sequence(rule, verdictsSinceCut(), this::sequence)) {

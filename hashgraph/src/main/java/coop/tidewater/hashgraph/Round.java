@@ -19,7 +19,8 @@ final class Round {
     final List<Vertex> witnesses = new ArrayList<>();
     final List<Vertex> unordered = new ArrayList<>();
 
-    /** A digest of the judges, once the round is decided. */
+    // Once the round is decided: its judges, and their digest.
+    List<Vertex> judges = List.of();
     Hash verdict = Hash.ZERO;
 
     private final int rosterSize;

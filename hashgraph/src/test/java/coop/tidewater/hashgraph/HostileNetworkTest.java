@@ -1,0 +1,61 @@
+package coop.tidewater.hashgraph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Network.Seen;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Sweeps of {@link Network}. Each also proves that the rare things which it is meant to cover did happen. */
+class HostileNetworkTest {
+    private static final List<Integer> SMALL_ROSTERS = List.of(4, 4, 4, 7, 7, 5, 6, 10, 3, 2, 1);
+    private static final IntUnaryOperator SMALL = seed -> SMALL_ROSTERS.get(seed % SMALL_ROSTERS.size());
+
+    @Test
+    void everyAnswerEqualsTheTwins() {
+        assertThat(sweep(0, 400, SMALL, 60, true)).allSatisfy(HostileNetworkTest::happened);
+    }
+
+    /** Needs no second opinion: if it fails, two nodes have disagreed. */
+    @Test
+    void nodesAgreeWhateverTheirFloorsAndJumps() {
+        assertThat(sweep(1_000, 1_400, SMALL, 100, false).get(Seen.ROUND_ORDERED_AFTER_A_JUMP))
+                .isGreaterThan(400);
+    }
+
+    @Test
+    @Tag("long")
+    void manyMoreEqualTheTwin() {
+        assertThat(sweep(400, 1_000, SMALL, 60, true)).allSatisfy(HostileNetworkTest::happened);
+        assertThat(sweep(1_000, 5_000, SMALL, 100, true)).allSatisfy(HostileNetworkTest::happened);
+    }
+
+    @Test
+    @Tag("long")
+    void rostersWiderThanOneWordEqualTheTwin() {
+        assertThat(sweep(0, 2, seed -> 65 + seed, 25, true).get(Seen.FORK_ORDERED))
+                .isPositive();
+    }
+
+    private static void happened(Seen what, long times) {
+        assertThat(times).as("%s", what).isPositive();
+    }
+
+    private static Map<Seen, Long> sweep(int fromSeed, int toSeed, IntUnaryOperator size, int steps, boolean asksTwin) {
+        var seen = new EnumMap<Seen, Long>(Seen.class);
+        for (int seed = fromSeed; seed < toSeed; seed++) {
+            try {
+                Network network = new Network(seed, size.applyAsInt(seed), asksTwin).run(steps);
+                network.seen.forEach((what, times) -> seen.merge(what, times, Long::sum));
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+            }
+        }
+        System.out.printf("seeds %d to %d: %s%n", fromSeed, toSeed - 1, seen);
+        return seen;
+    }
+}
