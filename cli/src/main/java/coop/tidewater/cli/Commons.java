@@ -1,9 +1,9 @@
 package coop.tidewater.cli;
 
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -18,6 +18,18 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            UpCommand.class,
+            ConnectCommand.class,
+            StatusCommand.class,
+            KeyCommands.class,
+            MemberCommands.Show.class,
+            MemberCommands.Pay.class,
+            MemberCommands.Enrol.class,
+            SpaceCommands.class,
+            MemberCommands.Send.class,
+            MemberCommands.Verify.class,
+            FoundingCommands.class,
+            RosterCommands.class,
         })
 public final class Commons {
     private Commons() {}

@@ -209,7 +209,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
         lost = problem;
         open = false;
         watch.cancel(false);
-        var _ = channel.close();
+        channel.close();
         List.copyOf(sent.values()).forEach(call -> call.fail(problem));
         List.copyOf(unsent).forEach(call -> call.fail(new Problem(Code.UNREACHABLE, problem.detail())));
         sent.clear();

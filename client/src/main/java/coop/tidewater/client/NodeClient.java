@@ -86,7 +86,7 @@ public final class NodeClient implements AutoCloseable {
         calls.add(call);
         if (!sendPending.get() && !sendPending.getAndSet(true)) {
             try {
-                var _ = loop.schedule(this::send, lingerNanos, TimeUnit.NANOSECONDS);
+                loop.schedule(this::send, lingerNanos, TimeUnit.NANOSECONDS);
             } catch (RejectedExecutionException e) {
                 failUnsent();
             }

@@ -10,13 +10,13 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** A file of {@code name = value} lines and {@code #} comments. Every complaint about it names the file and the line. */
-final class Settings {
+public final class Settings {
     private record Line(int number, String value) {}
 
     private final Path file;
     private final Map<String, Line> unread = new LinkedHashMap<>();
 
-    Settings(Path file) {
+    public Settings(Path file) {
         this.file = file;
         List<String> lines;
         try {
@@ -43,7 +43,7 @@ final class Settings {
     }
 
     /** @param parse throws IllegalArgumentException to say what is wrong with a value */
-    <T> Optional<T> optional(String name, Function<String, T> parse) {
+    public <T> Optional<T> optional(String name, Function<String, T> parse) {
         return Optional.ofNullable(unread.remove(name)).map(line -> {
             try {
                 return parse.apply(line.value());
@@ -53,7 +53,7 @@ final class Settings {
         });
     }
 
-    <T> T required(String name, Function<String, T> parse) {
+    public <T> T required(String name, Function<String, T> parse) {
         return optional(name, parse).orElseThrow(() -> new SetupException(file + ": " + name + " is not set"));
     }
 
@@ -67,7 +67,7 @@ final class Settings {
         return unread.keySet().stream().filter(name -> name.matches(pattern)).toList();
     }
 
-    void rejectUnread() {
+    public void rejectUnread() {
         unread.forEach((name, line) -> {
             throw complaint(line.number(), "there is no setting called " + name);
         });

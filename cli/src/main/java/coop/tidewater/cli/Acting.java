@@ -1,0 +1,61 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the steps of every command that signs an action. */
+final class Acting {
+    @Mixin
+    private Sending sending;
+
+    @Option(names = "--as", required = true, paramLabel = "KEY", description = "The name of the key that signs.")
+    private String signer;
+
+    @Option(names = "--sign-only", description = "Print the signed action in hexadecimal instead of sending it.")
+    private boolean signOnly;
+
+    Wallet wallet() {
+        return sending.online().home().wallet();
+    }
+
+    long signersAccount() {
+        return wallet().account(signer);
+    }
+
+    /** Empty if the action was only signed. It throws unless the action was done. */
+    Optional<Outcome> perform(Operation operation) throws IOException {
+        Wallet.Key key = wallet().key(signer);
+        try (Session session = sending.online().open()) {
+            Action action = session.sign(key, operation);
+            if (signOnly) {
+                sending.online().home().say(HexFormat.of().formatHex(action.bytes()));
+                return Optional.empty();
+            }
+            return Optional.of(sending.send(session, action));
+        }
+    }
+
+    /** Opens an account for a key; if that key is in the wallet, it learns its account. */
+    void openAccount(String key, Function<PublicKey, Operation> operation) throws IOException {
+        Optional<Outcome> outcome = perform(operation.apply(unusedKey(key)));
+        if (outcome.isPresent() && wallet().hasKey(key)) {
+            wallet().link(wallet().key(key), outcome.get().created().orElseThrow());
+        }
+    }
+
+    PublicKey unusedKey(String key) {
+        if (wallet().hasKey(key) && wallet().key(key).account().isPresent()) {
+            throw new CommandException(
+                    "the key " + key + " has an account already; make another with 'commons key new'");
+        }
+        return wallet().publicKey(key);
+    }
+}

@@ -1,0 +1,42 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "connect", description = "Choose the network that the other commands use.")
+final class ConnectCommand implements Task {
+    @Mixin
+    private Home home;
+
+    @Parameters(
+            index = "0",
+            paramLabel = "HASH",
+            description = "Its genesis hash, from someone you trust. Nothing else is trusted.")
+    private String network;
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "HOST:PORT",
+            description = "Some of its nodes, your own co-op's first.")
+    private List<String> nodes;
+
+    @Override
+    public void perform() throws IOException {
+        Wallet wallet = home.wallet();
+        var chosen = new Wallet.Network(
+                Hash.fromHex(network), nodes.stream().map(Address::parse).toList());
+        if (Files.exists(wallet.networkFile()) && !wallet.network().id().equals(chosen.id())) {
+            throw new CommandException(
+                    wallet.path() + " belongs to network " + wallet.network().id() + "; choose another --dir");
+        }
+        wallet.save(chosen);
+        home.say("Saved in " + wallet.networkFile() + ". Try 'commons status'.");
+    }
+}

@@ -1,0 +1,121 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The files of a network to try things on: its nodes, and beside them a wallet with everybody's keys. */
+final class DemoNetwork {
+    static final List<String> MEMBERS = List.of("alice", "bob", "carol", "steward");
+
+    private static final long FOUNDING_CREDITS = 1000;
+    private static final int COOP = 0;
+
+    private final Wallet wallet;
+    private final NetworkFolder folder;
+
+    DemoNetwork(Wallet wallet) {
+        this.wallet = wallet;
+        this.folder = new NetworkFolder(wallet.path());
+    }
+
+    /** Empty if the folder is free for a new network. */
+    Optional<Genesis> genesis() throws IOException {
+        if (Files.exists(wallet.networkFile()) && Files.exists(folder.node(0).configFile())) {
+            return Optional.of(NodeConfig.read(folder.node(0).configFile()).readGenesis());
+        }
+        try (Stream<Path> files = Files.list(Files.createDirectories(wallet.path()))) {
+            if (files.findAny().isPresent()) {
+                throw new CommandException(
+                        wallet.path() + " is neither empty nor a local network; choose another --dir");
+            }
+        }
+        return Optional.empty();
+    }
+
+    List<NodeFolder> found(Ports ports) throws IOException {
+        List<NodeKeys> keys =
+                Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
+        var seats = new ArrayList<Seat>();
+        for (int id = 0; id < ports.count(); id++) {
+            PublicKey operator = wallet.newKey("operator" + id).secret().publicKey();
+            seats.add(keys.get(id).seat(id, operator, ports.peers().get(id)));
+        }
+        Genesis genesis = foundState(new Roster(0, seats));
+        var nodes = new ArrayList<NodeFolder>();
+        for (int id = 0; id < ports.count(); id++) {
+            nodes.add(folder.found(
+                    genesis,
+                    id,
+                    keys.get(id),
+                    ports.api().get(id),
+                    ports.peers().get(id),
+                    Map.of()));
+        }
+        wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
+        return nodes;
+    }
+
+    private Genesis foundState(Roster roster) throws IOException {
+        try (Founding founding = Founding.inFolder(folder.foundingState(), System.currentTimeMillis())) {
+            long square = founding.addSpace("Town square", true);
+            for (String name : MEMBERS) {
+                Wallet.Key key = wallet.newKey(name);
+                boolean steward = name.equals("steward");
+                long account = founding.addAccount(
+                        steward
+                                ? Account.steward(key.secret().publicKey(), COOP, FOUNDING_CREDITS)
+                                : Account.member(key.secret().publicKey(), COOP, FOUNDING_CREDITS));
+                founding.grant(account, square, steward ? Role.ADMIN : Role.MEMBER);
+                wallet.link(key, account);
+            }
+            return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
+        }
+    }
+
+    /** The roster's addresses are fixed, so where a port has changed the nodes are told of a detour. */
+    List<NodeFolder> resume(Genesis genesis, Ports ports) throws IOException {
+        var detours = new HashMap<String, String>();
+        for (Seat seat : genesis.roster().seats()) {
+            String address = ports.peers().get(seat.id()).toString();
+            if (!address.equals(seat.address())) {
+                detours.put("dial." + seat.id(), address);
+            }
+        }
+        var nodes = new ArrayList<NodeFolder>();
+        for (int id = 0; id < ports.count(); id++) {
+            DataFolder.open(folder.node(id).data(), genesis.hash(), id).close(); // Fails if the node is running.
+            nodes.add(folder.node(id));
+        }
+        for (int id = 0; id < ports.count(); id++) {
+            nodes.get(id)
+                    .configure(
+                            id,
+                            folder.genesisFile(),
+                            folder.foundingState(),
+                            ports.api().get(id),
+                            ports.peers().get(id),
+                            detours);
+        }
+        wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
+        return nodes;
+    }
+}

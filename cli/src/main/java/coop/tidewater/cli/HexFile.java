@@ -1,0 +1,32 @@
+package coop.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A file of bytes in hexadecimal, which survives being mailed. Lines that start with # are only for people. */
+final class HexFile {
+    private HexFile() {}
+
+    static <T> T read(Path file, String what, Function<byte[], T> decode) throws IOException {
+        String hex = new String(Files.readAllBytes(file), UTF_8).replaceAll("(?m)^#.*$|\\s", "");
+        try {
+            return decode.apply(HexFormat.of().parseHex(hex));
+        } catch (IllegalArgumentException | MalformedException e) {
+            throw new CommandException(file + " is not " + what + ": " + e.getMessage(), e);
+        }
+    }
+
+    static void write(Path file, String comment, Consumer<Encoder> encode) throws IOException {
+        var out = new Encoder();
+        encode.accept(out);
+        Wallet.write(file, "# " + comment + "\n" + HexFormat.of().formatHex(out.toBytes()) + "\n");
+    }
+}

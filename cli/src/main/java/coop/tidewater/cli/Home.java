@@ -1,0 +1,28 @@
+package coop.tidewater.cli;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The option that says where the user's {@link Wallet} is, and the way to the user's screen. */
+final class Home {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            defaultValue = "${env:COMMONS_DIR:-.commons}",
+            description = "The folder of keys and receipts (default: COMMONS_DIR, or else .commons).")
+    private Path folder;
+
+    Wallet wallet() {
+        return new Wallet(folder);
+    }
+
+    void say(String line) {
+        command.commandLine().getOut().println(line);
+        command.commandLine().getOut().flush();
+    }
+}

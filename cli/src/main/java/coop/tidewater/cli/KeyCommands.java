@@ -1,0 +1,54 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Member;
+import coop.tidewater.protocol.action.Operation;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Make, list and change keys.")
+final class KeyCommands {
+    @Command(name = "new", description = "Make a key. A steward can then enrol its public half.")
+    void create(@Mixin Home home, @Parameters(paramLabel = "NAME") String name) throws IOException {
+        home.say("The public key of " + name + " is "
+                + home.wallet().newKey(name).secret().publicKey());
+    }
+
+    @Command(name = "list", description = "List your keys: name, account, public key.")
+    void list(@Mixin Home home) throws IOException {
+        for (Wallet.Key key : home.wallet().keys()) {
+            home.say("%-12s %-10s %s"
+                    .formatted(
+                            key.name(),
+                            key.account().map(AccountName::of).orElse("-"),
+                            key.secret().publicKey()));
+        }
+    }
+
+    @Command(name = "link", description = "Note the account that a steward has opened for a key of yours.")
+    void link(
+            @Mixin Online online,
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "ACCOUNT") String account)
+            throws IOException {
+        Wallet wallet = online.home().wallet();
+        try (Session session = online.open()) {
+            Member member = session.client()
+                    .member(wallet.account(account), wallet.key(name).secret())
+                    .join();
+            wallet.link(wallet.key(name), member.account());
+            online.home().say("The key " + name + " speaks for " + AccountName.of(member.account()) + ".");
+        }
+    }
+
+    @Command(name = "rotate", description = "Hand your account to a new key. The old one stops working.")
+    void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
+            throws IOException {
+        Wallet wallet = acting.wallet();
+        if (acting.perform(new Operation.RotateKey(acting.unusedKey(key))).isPresent() && wallet.hasKey(key)) {
+            wallet.link(wallet.key(key), acting.signersAccount());
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What a member does with an account. */
+final class MemberCommands {
+    static final String ACCOUNT_HELP = "An account with its check digits, or the name of a key of yours.";
+    static final String KEY_HELP = "A public key in hexadecimal, or the name of a key of yours.";
+
+    private MemberCommands() {}
+
+    @Command(name = "account", aliases = "balance", description = "Show an account's balance and roles.")
+    static final class Show implements Task {
+        @Mixin
+        private Online online;
+
+        @Parameters(paramLabel = "ACCOUNT", description = ACCOUNT_HELP)
+        private String account;
+
+        @Override
+        public void perform() throws IOException {
+            Home home = online.home();
+            long number = home.wallet().account(account);
+            try (Session session = online.open()) {
+                Account found = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
+                home.say(AccountName.of(number) + " has " + Words.credits(found.balance()) + " (proved at position "
+                        + session.client().position() + ").");
+                home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop()
+                        + ", with the key " + found.key());
+                found.roles()
+                        .bySpace()
+                        .forEach((space, role) -> home.say("  " + Words.of(role) + " in space " + space));
+            }
+        }
+    }
+
+    @Command(name = "pay", description = "Transfer credits.")
+    static final class Pay implements Task {
+        @Mixin
+        private Acting acting;
+
+        @Parameters(index = "0", paramLabel = "ACCOUNT", description = ACCOUNT_HELP)
+        private String recipient;
+
+        @Parameters(index = "1", paramLabel = "CREDITS", description = "A whole number.")
+        private long amount;
+
+        @Override
+        public void perform() throws IOException {
+            acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount));
+        }
+    }
+
+    @Command(name = "enrol", description = "As a steward, open an account for a member of your co-op.")
+    static final class Enrol implements Task {
+        @Mixin
+        private Acting acting;
+
+        @Parameters(paramLabel = "KEY", description = KEY_HELP)
+        private String key;
+
+        @Override
+        public void perform() throws IOException {
+            acting.openAccount(key, Operation.Enrol::new);
+        }
+    }
+
+    @Command(
+            name = "send",
+            description = "Send a signed action, for the first time or again. It is applied at most once.")
+    static final class Send implements Task {
+        @Mixin
+        private Sending sending;
+
+        @Parameters(paramLabel = "FILE", description = "The action, in hexadecimal.")
+        private Path file;
+
+        @Override
+        public void perform() throws IOException {
+            Action action = HexFile.read(file, "a signed action", Action::of);
+            if (!action.verifies(sending.online().home().wallet().network().id())) {
+                throw new CommandException("the action in " + file + " is not signed for this network");
+            }
+            try (Session session = sending.online().open()) {
+                sending.send(session, action);
+            }
+        }
+    }
+
+    @Command(name = "verify", description = "Check a receipt file, offline.")
+    static final class Verify implements Task {
+        @Mixin
+        private Home home;
+
+        @Parameters(paramLabel = "FILE", description = "The receipt.")
+        private Path file;
+
+        @Option(
+                names = "--network",
+                paramLabel = "HASH",
+                description = "The genesis hash to trust (default: that of DIR).")
+        private @Nullable String network;
+
+        @Override
+        public void perform() throws IOException {
+            Hash trusted = network == null ? home.wallet().network().id() : Hash.fromHex(network);
+            try {
+                var whole = ReceiptFile.fromBytes(Files.readAllBytes(file));
+                Roster roster = whole.verify(trusted);
+                Receipt receipt = whole.receipt();
+                BlockHeader block = receipt.block().header();
+                home.say("Valid. Position " + receipt.position() + ": " + Words.of(whole.action()) + ": "
+                        + Words.of(whole.action(), receipt.outcome()) + ".");
+                home.say("It is in block " + block.height() + " of " + Words.time(block.timeMillis()) + ", which "
+                        + receipt.block().certificate().signers().cardinality() + " of " + roster.size()
+                        + " nodes signed.");
+            } catch (MalformedException | UnprovedException e) {
+                throw new CommandException(file + " is NOT a valid receipt: " + e.getMessage(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.node.config.NodeFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The processes of a local network. They end with this one. */
+final class NodeProcesses implements AutoCloseable {
+    private static final int HEAP_MEGABYTES = 1024;
+    private static final int CORES = 2;
+    private static final int LOG_LINES_SHOWN = 10;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final List<NodeFolder> folders;
+    private final List<Process> processes = new CopyOnWriteArrayList<>();
+    private volatile boolean stopping;
+
+    NodeProcesses(List<NodeFolder> folders) throws IOException {
+        this.folders = folders;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        for (NodeFolder folder : folders) {
+            processes.add(folder.start(HEAP_MEGABYTES, CORES));
+        }
+    }
+
+    long pid(int id) {
+        return processes.get(id).pid();
+    }
+
+    void awaitServing(Wallet.Network network) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        try (var transport = new Transport(1)) {
+            for (int id = 0; id < processes.size(); id++) {
+                NodeClient node = transport.connect(network.nodes().get(id).resolve(), new Verifier(network.id()));
+                while (!isServing(node)) {
+                    requireAllAlive();
+                    if (System.nanoTime() - deadlineNanos > 0) {
+                        throw failure(id, "is still not serving");
+                    }
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    private static boolean isServing(NodeClient node) {
+        return node.status()
+                .thenApply(status -> status.node().isServing())
+                .exceptionally(_ -> false)
+                .join();
+    }
+
+    private void requireAllAlive() throws IOException {
+        for (int id = 0; id < processes.size(); id++) {
+            if (!processes.get(id).isAlive()) {
+                throw failure(id, "did not start");
+            }
+        }
+    }
+
+    private CommandException failure(int id, String what) throws IOException {
+        List<String> log = Files.readAllLines(folders.get(id).outputFile());
+        List<String> end = log.subList(Math.max(0, log.size() - LOG_LINES_SHOWN), log.size());
+        return new CommandException(
+                "node " + id + " " + what + ". " + folders.get(id).outputFile() + " ends:\n" + String.join("\n", end));
+    }
+
+    /** A node that ends is reported and left down: killing one is a good thing to try. */
+    void awaitEnd(Consumer<String> report) throws InterruptedException {
+        var ended = new LinkedBlockingQueue<Integer>();
+        for (Process process : processes) {
+            process.onExit().thenRun(() -> ended.add(processes.indexOf(process)));
+        }
+        for (int count = 0; count < processes.size(); count++) {
+            int id = ended.take();
+            if (stopping) {
+                return;
+            }
+            report.accept("Node " + id + " has stopped. To start it again: ./commons node "
+                    + folders.get(id).configFile());
+        }
+        throw new CommandException("every node has stopped");
+    }
+
+    @Override
+    public void close() {
+        stopping = true;
+        processes.forEach(Process::destroy);
+        for (Process process : processes) {
+            process.onExit()
+                    .completeOnTimeout(process, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join()
+                    .destroyForcibly();
+        }
+    }
+}

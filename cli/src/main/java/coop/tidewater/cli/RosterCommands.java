@@ -1,0 +1,84 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proposal;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "roster", description = "As an operator, propose, approve and enact changes to the network.")
+final class RosterCommands {
+    private static final String DESCRIPTOR = "DESCRIPTOR";
+    private static final String PROPOSAL = "PROPOSAL";
+
+    @Command(name = "show", description = "Show the nodes, the open proposals, and the nodes that were proved to lie.")
+    void show(@Mixin Online online) throws IOException {
+        Home home = online.home();
+        try (Session session = online.open()) {
+            Governance governance = session.governance();
+            Roster roster = governance.roster();
+            home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes. There are "
+                    + Words.credits(governance.supply()) + ". (Proved at position "
+                    + session.client().position() + ".)");
+            roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
+            for (Proposal proposal : governance.proposals()) {
+                home.say("Proposal " + proposal.number() + ", to " + Words.of(proposal.change()) + ", is approved by "
+                        + proposal.approvers() + " and needs " + roster.supermajority() + " approvals.");
+            }
+            governance
+                    .convictions()
+                    .forEach(conviction -> home.say(
+                            "Node " + conviction.seat() + " was proved to lie in block " + conviction.height() + "."));
+        }
+    }
+
+    @Command(name = "admit", description = "Propose to seat a new node, or one that has left.")
+    void admit(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
+        acting.perform(new Operation.Propose(new Change.Admit(FoundingCommands.readDescriptor(descriptor))));
+    }
+
+    @Command(name = "replace", description = "Propose new keys or a new address for a seated node.")
+    void replace(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
+        acting.perform(new Operation.Propose(new Change.Replace(FoundingCommands.readDescriptor(descriptor))));
+    }
+
+    @Command(name = "remove", description = "Propose to remove a node.")
+    void remove(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id) throws IOException {
+        acting.perform(new Operation.Propose(new Change.Remove(id)));
+    }
+
+    @Command(name = "issue", description = "Propose to create credits.")
+    void issue(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Parameters(paramLabel = "CREDITS") long amount)
+            throws IOException {
+        acting.perform(new Operation.Propose(new Change.Issue(acting.wallet().account(account), amount)));
+    }
+
+    @Command(name = "approve", description = "Approve a proposal.")
+    void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        acting.perform(new Operation.Approve(proposal));
+    }
+
+    @Command(
+            name = "enact",
+            description = "Carry out a proposal that more than two thirds of the operators have approved.")
+    void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        acting.perform(new Operation.Enact(proposal));
+    }
+
+    @Command(
+            name = "appoint-steward",
+            description = "Open an account for a steward of your own co-op. It needs no approval.")
+    void appointSteward(
+            @Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
+            throws IOException {
+        acting.openAccount(key, Operation.AppointSteward::new);
+    }
+}

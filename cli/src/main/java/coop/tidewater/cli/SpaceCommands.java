@@ -1,0 +1,111 @@
+package coop.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Space;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "space", description = "Create, join, read and post to spaces.")
+final class SpaceCommands {
+    private static final String SPACE = "SPACE";
+
+    @Command(name = "create", description = "Create a space, with you as its admin.")
+    void create(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--by-invitation", description = "Only those invited may join.") boolean closed)
+            throws IOException {
+        acting.perform(new Operation.CreateSpace(name, !closed));
+    }
+
+    @Command(name = "join", description = "Join a space.")
+    void join(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space) throws IOException {
+        acting.perform(new Operation.Join(space));
+    }
+
+    @Command(name = "leave", description = "Leave a space, or decline an invitation.")
+    void leave(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space) throws IOException {
+        acting.perform(new Operation.Leave(space));
+    }
+
+    @Command(name = "invite", description = "As an admin or a moderator, let someone join.")
+    void invite(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Parameters(paramLabel = "ACCOUNT") String account)
+            throws IOException {
+        acting.perform(new Operation.Invite(space, acting.wallet().account(account)));
+    }
+
+    @Command(name = "role", description = "As an admin, change someone's role.")
+    void role(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Parameters(paramLabel = "ROLE", description = "member, moderator or admin") Role role)
+            throws IOException {
+        acting.perform(new Operation.SetRole(space, acting.wallet().account(account), role));
+    }
+
+    @Command(name = "post", description = "Post up to 16 KiB to a space that you are in.")
+    void post(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Parameters(paramLabel = "TEXT") String text)
+            throws IOException {
+        acting.perform(new Operation.Publish(space, text.getBytes(UTF_8)));
+    }
+
+    @Command(name = "erase", description = "Erase a post of your own.")
+    void erase(@Mixin Acting acting, @Parameters(paramLabel = "POST") long post) throws IOException {
+        acting.perform(new Operation.Erase(post));
+    }
+
+    @Command(name = "read", description = "Show a space and its posts, the newest first.")
+    void read(
+            @Mixin Online online,
+            @Parameters(paramLabel = SPACE) long number,
+            @Option(
+                            names = "--count",
+                            paramLabel = "N",
+                            defaultValue = "10",
+                            description = "How many posts (default: ${DEFAULT-VALUE}).")
+                    int count)
+            throws IOException {
+        try (Session session = online.open()) {
+            Space space = session.find(new Query.OfSpace(number), "space " + number);
+            online.home()
+                    .say("Space %d, \"%s\", is %s. Members: %d. Posts: %d. (Proved at position %d.)"
+                            .formatted(
+                                    number,
+                                    Words.harmless(space.name()),
+                                    space.open() ? "open" : "by invitation",
+                                    space.members(),
+                                    space.posts(),
+                                    session.client().position()));
+            long next = space.newestPost();
+            for (int shown = 0; shown < count && next != Post.NONE; shown++) {
+                WholePost whole = session.find(new Query.OfPost(next), "post " + next);
+                online.home().say("  " + describe(whole));
+                next = whole.post().previous();
+            }
+        }
+    }
+
+    private static String describe(WholePost whole) {
+        Post post = whole.post();
+        String text = post.isErased() ? ", erased" : ": " + Words.harmless(new String(whole.body(), UTF_8));
+        return "post " + whole.number() + ", " + Words.time(post.timeMillis()) + ", by " + AccountName.of(post.author())
+                + text;
+    }
+}

@@ -1,0 +1,94 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.Genesis;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Run a network on this machine, with a few funded members, until interrupted.")
+final class UpCommand implements Task {
+    private static final int DEFAULT_NODES = 4;
+    private static final int MAX_NODES = 100;
+
+    @Mixin
+    private Home home;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes (default: 4, or as many as DIR has).")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            defaultValue = "8700",
+            description = "Node i serves HTTP on PORT + i (default: ${DEFAULT-VALUE}).")
+    private int port;
+
+    @Override
+    public void perform() throws IOException, InterruptedException {
+        var demo = new DemoNetwork(home.wallet());
+        Optional<Genesis> existing = demo.genesis();
+        List<NodeFolder> folders = existing.isPresent() ? resume(demo, existing.get()) : found(demo);
+        try (var processes = new NodeProcesses(folders)) {
+            home.say((existing.isPresent() ? "Resuming" : "Starting") + " " + folders.size() + " nodes in "
+                    + home.wallet().path() + " ...");
+            processes.awaitServing(home.wallet().network());
+            welcome(processes);
+            processes.awaitEnd(home::say);
+        }
+    }
+
+    private List<NodeFolder> found(DemoNetwork demo) throws IOException {
+        int count = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
+        if (count < 1 || count > MAX_NODES) {
+            throw new CommandException("--nodes is from 1 to " + MAX_NODES);
+        }
+        return demo.found(Ports.claim(port, count));
+    }
+
+    private List<NodeFolder> resume(DemoNetwork demo, Genesis genesis) throws IOException {
+        int count = genesis.roster().size();
+        if (nodes != null && nodes != count) {
+            throw new CommandException(home.wallet().path() + " holds a network of " + count
+                    + " nodes; delete it, or choose another --dir");
+        }
+        return demo.resume(genesis, Ports.claim(port, count));
+    }
+
+    private void welcome(NodeProcesses processes) throws IOException {
+        Wallet wallet = home.wallet();
+        home.say("\nNetwork " + wallet.network().id() + " is up.");
+        List<Address> addresses = wallet.network().nodes();
+        for (int id = 0; id < addresses.size(); id++) {
+            home.say("  node " + id + "  http://" + addresses.get(id) + "/  process " + processes.pid(id));
+        }
+        home.say("\nMembers: "
+                + DemoNetwork.MEMBERS.stream()
+                        .filter(wallet::hasKey)
+                        .map(name -> name + " (" + AccountName.of(wallet.account(name)) + ")")
+                        .collect(Collectors.joining(", "))
+                + ". Their keys are in " + wallet.path().resolve("keys") + ".");
+        home.say("\nIn another terminal, try:");
+        if (!wallet.path().equals(Path.of(".commons"))) {
+            home.say("  export COMMONS_DIR='" + wallet.path().toAbsolutePath() + "'");
+        }
+        home.say("""
+                  ./commons pay bob 25 --as alice --receipt rent.receipt
+                  ./commons verify rent.receipt
+                  ./commons balance bob
+                  ./commons space post 0 "Hello, everyone" --as carol
+                  ./commons space read 0
+                  ./commons status
+
+                Ctrl-C stops the network. The same command resumes it.""");
+    }
+}

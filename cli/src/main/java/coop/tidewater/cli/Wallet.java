@@ -1,0 +1,169 @@
+package coop.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.Settings;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The folder in which the command keeps one user's network, keys and receipts. */
+record Wallet(Path path) {
+    private static final String NAME_FORM = "[A-Za-z][A-Za-z0-9_-]{0,62}";
+
+    /** Whom to trust, and whom to ask. */
+    record Network(Hash id, List<Address> nodes) {}
+
+    /** A secret key, and the account that it speaks for once that is known. */
+    record Key(String name, SigningKey secret, Optional<Long> account) {}
+
+    Path networkFile() {
+        return path.resolve("client.conf");
+    }
+
+    Network network() {
+        if (!Files.exists(networkFile())) {
+            throw new CommandException(
+                    path + " names no network: start one with 'commons up', or use 'commons connect'");
+        }
+        var settings = new Settings(networkFile());
+        var network = new Network(
+                settings.required("network", Hash::fromHex),
+                settings.required(
+                        "nodes",
+                        nodes -> Stream.of(nodes.split("\\s+"))
+                                .map(Address::parse)
+                                .toList()));
+        settings.rejectUnread();
+        return network;
+    }
+
+    void save(Network network) throws IOException {
+        String nodes = network.nodes().stream().map(Address::toString).collect(Collectors.joining(" "));
+        write(networkFile(), "network = " + network.id() + "\nnodes = " + nodes + "\n");
+    }
+
+    boolean hasKey(String name) {
+        return name.matches(NAME_FORM) && Files.exists(keyFile(name));
+    }
+
+    Key key(String name) {
+        if (!hasKey(name)) {
+            throw new CommandException("there is no key called " + name + " in " + path + "; see 'commons key list'");
+        }
+        var settings = new Settings(keyFile(name));
+        return new Key(
+                name,
+                settings.required(
+                        "secret", hex -> SigningKey.fromSeed(HexFormat.of().parseHex(hex))),
+                settings.optional("account", AccountName::parse));
+    }
+
+    List<Key> keys() throws IOException {
+        try (Stream<Path> files = Files.list(Files.createDirectories(path.resolve("keys")))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith(".key"))
+                    .map(name -> key(name.substring(0, name.lastIndexOf('.'))))
+                    .sorted(Comparator.comparing(Key::name))
+                    .toList();
+        }
+    }
+
+    /** Never replaces a key, since a lost one cannot be had back. */
+    Key newKey(String name) throws IOException {
+        if (!name.matches(NAME_FORM)) {
+            throw new CommandException("a key's name is a letter, then letters, digits, - and _");
+        }
+        if (hasKey(name)) {
+            throw new CommandException("there is already a key called " + name + " in " + path);
+        }
+        var key = new Key(name, SigningKey.generate(), Optional.empty());
+        save(key);
+        return key;
+    }
+
+    void link(Key key, long account) throws IOException {
+        save(new Key(key.name(), key.secret(), Optional.of(account)));
+    }
+
+    private void save(Key key) throws IOException {
+        String account = key.account()
+                .map(number -> "account = " + AccountName.of(number) + "\n")
+                .orElse("");
+        write(
+                keyFile(key.name()),
+                "secret = " + HexFormat.of().formatHex(key.secret().seed()) + "\n" + account);
+    }
+
+    private Path keyFile(String name) {
+        return path.resolve("keys").resolve(name + ".key");
+    }
+
+    /** From what a user typed: an account with its check digits, or the name of a key here. */
+    long account(String text) {
+        if (!text.matches(NAME_FORM)) {
+            return AccountName.parse(text);
+        }
+        return key(text)
+                .account()
+                .orElseThrow(() -> new CommandException(
+                        "the key " + text + " has no account yet; see 'commons enrol' and 'commons key link'"));
+    }
+
+    /** From what a user typed: a public key in hexadecimal, or the name of a key here. */
+    PublicKey publicKey(String text) {
+        return text.matches("\\p{XDigit}{64}")
+                ? PublicKey.fromHex(text)
+                : key(text).secret().publicKey();
+    }
+
+    /**
+     * Changes a number that is remembered from one command to the next, and gives its new value. Commands that run at
+     * the same time take turns.
+     */
+    long update(Hash network, String name, LongUnaryOperator change) throws IOException {
+        Path folder = Files.createDirectories(path.resolve("seen").resolve(network.toString()));
+        try (var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = lock.lock()) {
+            Path file = folder.resolve(name);
+            long before =
+                    Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+            long after = change.applyAsLong(before);
+            if (after != before) {
+                write(file, after + "\n");
+            }
+            return after;
+        }
+    }
+
+    static void write(Path file, String text) throws IOException {
+        write(file, text.getBytes(UTF_8));
+    }
+
+    /** Whole or not at all, and readable only by its owner, as temporary files are. */
+    static void write(Path file, byte[] bytes) throws IOException {
+        Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        Path draft = Files.createTempFile(folder, null, null);
+        Files.write(draft, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+    }
+}

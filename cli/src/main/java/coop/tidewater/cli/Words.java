@@ -1,0 +1,96 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Instant;
+import java.util.Locale;
+
+/** Says in plain words what actions do. */
+final class Words {
+    private Words() {}
+
+    static String of(Action action) {
+        return AccountName.of(action.signer()) + " " + of(action.operation());
+    }
+
+    private static String of(Operation operation) {
+        return switch (operation) {
+            case Operation.Transfer transfer ->
+                "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
+            case Operation.Enrol enrol -> "enrols the key " + enrol.key();
+            case Operation.RotateKey rotate -> "changes its key to " + rotate.key();
+            case Operation.CreateSpace create ->
+                "creates the " + (create.open() ? "open" : "closed") + " space \"" + harmless(create.name()) + "\"";
+            case Operation.Invite invite ->
+                "invites " + AccountName.of(invite.member()) + " to space " + invite.space();
+            case Operation.Join join -> "joins space " + join.space();
+            case Operation.Leave leave -> "leaves space " + leave.space();
+            case Operation.SetRole set ->
+                "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();
+            case Operation.Publish publish -> "posts " + publish.body().length + " bytes to space " + publish.space();
+            case Operation.Erase erase -> "erases post " + erase.post();
+            case Operation.AppointSteward appoint -> "appoints as steward the key " + appoint.key();
+            case Operation.Propose propose -> "proposes to " + of(propose.change());
+            case Operation.Approve approve -> "approves proposal " + approve.proposal();
+            case Operation.Enact enact -> "enacts proposal " + enact.proposal();
+        };
+    }
+
+    static String of(Change change) {
+        return switch (change) {
+            case Change.Admit admit -> "admit " + of(admit.candidate().seat());
+            case Change.Replace replace ->
+                "replace a seat by " + of(replace.candidate().seat());
+            case Change.Remove remove -> "remove node " + remove.seat();
+            case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
+        };
+    }
+
+    /** The fingerprint covers all of the seat's keys and its address, and is short enough to read over the phone. */
+    static String of(Seat seat) {
+        var out = new Encoder();
+        seat.encode(out);
+        return "node " + seat.id() + " at " + harmless(seat.address()) + " (fingerprint "
+                + Hash.of(out).toString().substring(0, 32) + ")";
+    }
+
+    static String of(Action action, Outcome outcome) {
+        if (!outcome.succeeded()) {
+            return "NOT done, because " + outcome.verdict().reason();
+        }
+        if (outcome.created().isEmpty()) {
+            return "done";
+        }
+        long number = outcome.created().getAsLong();
+        return "done, as "
+                + switch (action.operation()) {
+                    case Operation.CreateSpace _ -> "space " + number;
+                    case Operation.Publish _ -> "post " + number;
+                    case Operation.Propose _ -> "proposal " + number;
+                    default -> "account " + AccountName.of(number);
+                };
+    }
+
+    static String of(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    static String credits(long amount) {
+        return String.format(Locale.ROOT, "%,d %s", amount, amount == 1 ? "credit" : "credits");
+    }
+
+    static String time(long millis) {
+        return Instant.ofEpochSecond(millis / 1000).toString();
+    }
+
+    /** Others' text must not be able to move the cursor, or to pass for a line of ours. */
+    static String harmless(String text) {
+        return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202a-\\u202e\\u2066-\\u2069]", " ");
+    }
+}

@@ -1,0 +1,46 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Signs for one account, giving each action the next number. It is thread-safe. Two devices that sign for one account
+ * at the same time must start far apart, or one of each two actions with the same number will be turned away.
+ */
+public final class Member {
+    /** An action whose outcome is unknown is either applied within this time, or provably never. */
+    public static final Duration LIFETIME = Duration.ofMinutes(10);
+
+    private final Hash network;
+    private final long account;
+    private final SigningKey key;
+    private final AtomicLong nextNumber;
+
+    public Member(Hash network, long account, SigningKey key, long nextNumber) {
+        this.network = network;
+        this.account = account;
+        this.key = key;
+        this.nextNumber = new AtomicLong(nextNumber);
+    }
+
+    public long account() {
+        return account;
+    }
+
+    public long nextNumber() {
+        return nextNumber.get();
+    }
+
+    /**
+     * The expiry also makes the bytes new. Without it, a node that showed an old state could have the member sign last
+     * month's payment again, and then pass off last month's receipt.
+     */
+    public Action sign(Operation operation) {
+        long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
+        return Action.sign(network, account, key, nextNumber.getAndIncrement(), expiryMillis, operation);
+    }
+}

@@ -1,0 +1,148 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection: its requests go out to the pools, and their answers come back to its event loop. */
+final class Caller extends ChannelInboundHandlerAdapter {
+    private static final System.Logger LOG = System.getLogger(Caller.class.getName());
+
+    private record Answered(Ticket ticket, Response response) {}
+
+    private final Channel channel;
+    private final ApiMetrics metrics;
+    private final Lane actions;
+    private final Lane reads;
+    private final Queue<Answered> answered = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean wakePending = new AtomicBoolean();
+
+    private @Nullable Responder responder;
+    private volatile int openCount;
+
+    Caller(Channel channel, Lane.Destination actions, Lane.Destination reads, ApiMetrics metrics) {
+        this.channel = channel;
+        this.metrics = metrics;
+        this.actions = new Lane(channel, actions, this::proceed);
+        this.reads = new Lane(channel, reads, this::proceed);
+    }
+
+    /** Whether it has few requests open. Any thread may ask. */
+    boolean isModest() {
+        return openCount <= Limits.MODEST_PER_CONNECTION;
+    }
+
+    void respondWith(Responder responder) {
+        this.responder = responder;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the count.
+    void ask(List<Request.Tagged> requests) {
+        long nowNanos = System.nanoTime();
+        int count = openCount;
+        openCount += requests.size();
+        for (var tagged : requests) {
+            var ticket = new Ticket(this, tagged.tag(), tagged.request(), nowNanos);
+            if (++count > Limits.MAX_OPEN_PER_CONNECTION) {
+                ticket.answer(Code.TOO_MANY, "this connection has too many requests open");
+            } else {
+                (ticket.request() instanceof Request.Submit ? actions : reads).add(ticket);
+            }
+        }
+        proceed();
+    }
+
+    /** Any thread may call this. */
+    void answer(Ticket ticket, Response response) {
+        answered.add(new Answered(ticket, response));
+        if (!wakePending.get() && !wakePending.getAndSet(true)) {
+            onEventLoop(channel, () -> {
+                wakePending.set(false);
+                proceed();
+            });
+        }
+    }
+
+    /** Serves again a read that was held back. Any thread may call this. */
+    void readAgain(Ticket ticket) {
+        onEventLoop(channel, () -> {
+            if (channel.isActive()) {
+                reads.add(ticket);
+                reads.takeTurn();
+            }
+        });
+    }
+
+    private void proceed() {
+        if (!channel.isActive()) {
+            answered.clear();
+            return;
+        }
+        writeAnswers();
+        actions.takeTurn();
+        reads.takeTurn();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the count.
+    private void writeAnswers() {
+        if (responder == null || answered.isEmpty()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        for (Answered next; channel.isWritable() && (next = answered.poll()) != null; ) {
+            openCount--;
+            metrics.answered(next.ticket(), next.response(), nowNanos);
+            responder.write(next.ticket(), next.response());
+        }
+        responder.flush();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channel.config().setAutoRead(channel.isWritable());
+        if (channel.isWritable()) {
+            // Later, since this event can fire from inside the responder's own flush.
+            onEventLoop(channel, this::proceed);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        actions.clear();
+        reads.clear();
+        answered.clear();
+        context.fireChannelInactive();
+    }
+
+    /** Idle means that nothing was written: a client cannot keep its place by sending a byte now and then. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.log(System.Logger.Level.DEBUG, "dropping the client at " + channel.remoteAddress(), cause);
+        channel.close();
+    }
+
+    static void onEventLoop(Channel channel, Runnable task) {
+        try {
+            channel.eventLoop().execute(task);
+        } catch (RejectedExecutionException e) {
+            // The server has stopped, and the connection with it.
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.wire.Encoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.function.Function;
+
+/** Sends responses as they come, several to an HTTP chunk or a WebSocket message. */
+final class Chunks implements Responder {
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    interface Format {
+        void write(Ticket ticket, Response response, Encoder out);
+    }
+
+    private final Channel channel;
+    private final Format format;
+    private final Function<ByteBuf, Object> wrap;
+    private final Runnable afterLast;
+    private Encoder chunk = new Encoder();
+    private long remaining;
+
+    Chunks(Channel channel, Format format, Function<ByteBuf, Object> wrap, long count, Runnable afterLast) {
+        this.channel = channel;
+        this.format = format;
+        this.wrap = wrap;
+        this.remaining = count;
+        this.afterLast = afterLast;
+    }
+
+    static Format frames(FrameWriter frames) {
+        return (ticket, response, out) -> frames.write(ticket.tag(), response, out);
+    }
+
+    static Format jsonLines() {
+        return (ticket, response, out) -> out.raw(
+                Json.line(Json.object().put("index", ticket.tag()).setAll(Json.of(ticket.request(), response))));
+    }
+
+    @Override
+    public void write(Ticket ticket, Response response) {
+        format.write(ticket, response, chunk);
+        if (--remaining == 0) {
+            flush();
+            afterLast.run();
+        } else if (chunk.size() >= CHUNK_BYTES) {
+            flush();
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (chunk.size() > 0) {
+            ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
+            // One large answer must not leave a large buffer behind on a connection that stays open.
+            chunk = chunk.size() > 2 * CHUNK_BYTES ? new Encoder() : chunk.clear();
+            channel.writeAndFlush(wrap.apply(bytes));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import tools.jackson.databind.JsonNode;
+
+/** Makes HTTP responses. */
+final class Http {
+    static final String JSON = "application/json";
+    static final String JSON_LINES = "application/x-ndjson";
+    static final String BINARY = "application/octet-stream";
+
+    private Http() {}
+
+    static FullHttpResponse whole(int status, String contentType, byte[] body) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        HttpUtil.setContentLength(response, body.length);
+        return described(response, contentType);
+    }
+
+    static FullHttpResponse json(JsonNode body) {
+        return whole(200, JSON, Json.pretty(body));
+    }
+
+    static FullHttpResponse problem(Problem problem) {
+        return problem(problem.code(), Json.of(problem));
+    }
+
+    static FullHttpResponse problem(Code code, JsonNode body) {
+        var response = whole(code.httpStatus(), "application/problem+json", Json.pretty(body));
+        if (code.isPassing()) {
+            response.headers().set(HttpHeaderNames.RETRY_AFTER, Problem.RETRY_AFTER_SECONDS);
+        }
+        return response;
+    }
+
+    static HttpResponse chunked(String contentType) {
+        var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        HttpUtil.setTransferEncodingChunked(response, true);
+        return described(response, contentType);
+    }
+
+    static FullHttpResponse preflight() {
+        var response = whole(200, "text/plain", new byte[0]);
+        response.headers()
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Content-Type");
+        return response;
+    }
+
+    /** Any page may call any node: a request's only authority is the signature inside it. */
+    private static <R extends HttpResponse> R described(R response, String contentType) {
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set("x-content-type-options", "nosniff");
+        return response;
+    }
+}

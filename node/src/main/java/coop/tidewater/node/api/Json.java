@@ -1,0 +1,163 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Shows responses to people. Where one can be verified, {@code proof} holds its bytes; the other fields only repeat it. */
+final class Json {
+    private Json() {}
+
+    static ObjectNode of(Request request, Response response) {
+        return switch (response) {
+            case Problem problem -> of(problem);
+            case Response.Receipted(Receipt receipt) -> of(receipt);
+            case Response.Closed closed ->
+                of(problemIn(request, closed).orElseThrow()).put("proof", hex(closed.signer()::encode));
+            case Response.Value(Answer answer) -> of(((Request.Read) request).query(), answer);
+            case Response.StateHash(Hash hash) ->
+                object().put("position", ((Request.StateHashAt) request).position())
+                        .put("stateHash", hash.toString());
+            case Response.Blocks(List<Block> blocks) -> object().set("blocks", array(blocks, Json::of));
+            case Response.Status status -> of(status);
+        };
+    }
+
+    /** Present if HTTP shows the response as an error. */
+    static Optional<Problem> problemIn(Request request, Response response) {
+        if (response instanceof Response.Closed closed && request instanceof Request.Submit(Item item)) {
+            Action action = Action.of(item.bytes());
+            return Optional.of(Problem.of(closed.standingOf(action), action));
+        }
+        return response instanceof Problem problem ? Optional.of(problem) : Optional.empty();
+    }
+
+    /** As in RFC 9457. */
+    static ObjectNode of(Problem problem) {
+        Code code = problem.code();
+        return object().put("type", "urn:commons:problem:" + code.slug())
+                .put("title", code.title())
+                .put("status", code.httpStatus())
+                .put("detail", problem.detail())
+                .put("refused", code.isRefusal());
+    }
+
+    private static ObjectNode of(Receipt receipt) {
+        Outcome outcome = receipt.outcome();
+        ObjectNode json = object().put("actionId", receipt.actionId().toString())
+                .put("position", receipt.position())
+                .put("outcome", slug(outcome.verdict()));
+        outcome.created().ifPresent(number -> json.put("created", number));
+        return json.set("block", of(receipt.block().header())).put("proof", hex(receipt::encode));
+    }
+
+    private static ObjectNode of(Query<?> query, Answer answer) {
+        return object().set("value", answer.open(query).map(JsonRecords::of).orElse(null))
+                .put("position", answer.position())
+                .set("block", of(answer.anchor().header()))
+                .put("proof", hex(answer::encode));
+    }
+
+    private static ObjectNode of(BlockHeader header) {
+        return object().put("height", header.height())
+                .put("epoch", header.epoch())
+                .put("round", header.round())
+                .put("position", header.position())
+                .put("actionCount", header.actionCount())
+                .put("time", time(header.timeMillis()))
+                .put("stateRoot", header.stateRoot().toString());
+    }
+
+    private static ObjectNode of(Block block) {
+        return of(block.header()).put("proof", hex(block::encode));
+    }
+
+    private static ObjectNode of(Response.Status status) {
+        NodeStatus node = status.node();
+        return object().put("network", status.network().toString())
+                .put("node", node.id())
+                .put("phase", slug(node.phase()))
+                .put("reason", node.reason())
+                .put("epoch", status.epoch())
+                .put("height", status.height())
+                .put("position", status.position())
+                .put("round", node.round())
+                .put("peers", node.peers())
+                .put("eventsHeld", node.eventsHeld())
+                .put("pendingActions", status.pendingActions());
+    }
+
+    static ObjectNode of(Genesis genesis) {
+        return object().put("network", genesis.hash().toString())
+                .put("name", genesis.name())
+                .put("time", time(genesis.timeMillis()))
+                .set("roster", JsonRecords.of(genesis.roster()))
+                .put("proof", hex(genesis::encode));
+    }
+
+    static ObjectNode of(EpochChange change) {
+        return object().set("lastBlock", of(change.lastBlock().header()))
+                .set("next", JsonRecords.of(change.next()))
+                .put("proof", hex(change::encode));
+    }
+
+    static ObjectNode object() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+
+    static <T> ArrayNode array(Collection<T> elements, Function<T, JsonNode> show) {
+        return JsonNodeFactory.instance
+                .arrayNode()
+                .addAll(elements.stream().map(show).toList());
+    }
+
+    static String slug(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    static String time(long millis) {
+        return Instant.ofEpochMilli(millis).toString();
+    }
+
+    static String hex(Consumer<Encoder> encode) {
+        var out = new Encoder();
+        encode.accept(out);
+        return HexFormat.of().formatHex(out.buffer(), 0, out.size());
+    }
+
+    static byte[] pretty(JsonNode json) {
+        return (json.toPrettyString() + "\n").getBytes(UTF_8);
+    }
+
+    static byte[] line(JsonNode json) {
+        return (json + "\n").getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,118 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Proposal;
+import coop.tidewater.protocol.state.Space;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Shows the state's records to people. */
+final class JsonRecords {
+    private JsonRecords() {}
+
+    /** Of anything that a {@link Query} can yield. */
+    static ObjectNode of(Object value) {
+        return switch (value) {
+            case Account account -> account(account);
+            case Space space -> space(space);
+            case WholePost post -> post(post);
+            case Governance governance -> governance(governance);
+            case Roster roster ->
+                Json.object().put("epoch", roster.epoch()).set("seats", Json.array(roster.seats(), JsonRecords::seat));
+            default -> throw new IllegalArgumentException("there is no JSON for " + value.getClass());
+        };
+    }
+
+    private static ObjectNode account(Account account) {
+        ObjectNode roles = Json.object();
+        account.roles().bySpace().forEach((space, role) -> roles.put(space.toString(), Json.slug(role)));
+        return Json.object()
+                .put("key", account.key().toString())
+                .put("coop", account.coop())
+                .put("steward", account.steward())
+                .put("balance", account.balance())
+                .put("nextNumber", account.used().next())
+                .set("roles", roles);
+    }
+
+    private static ObjectNode space(Space space) {
+        return Json.object()
+                .put("name", space.name())
+                .put("open", space.open())
+                .put("members", space.members())
+                .put("admins", space.admins())
+                .put("posts", space.posts())
+                .put("newestPost", postNumber(space.newestPost()));
+    }
+
+    private static ObjectNode post(WholePost whole) {
+        Post post = whole.post();
+        return Json.object()
+                .put("number", whole.number())
+                .put("space", post.space())
+                .put("author", AccountName.of(post.author()))
+                .put("time", Json.time(post.timeMillis()))
+                .put("previous", postNumber(post.previous()))
+                .put("erased", post.isErased())
+                .put("text", new String(whole.body(), UTF_8));
+    }
+
+    private static @Nullable Long postNumber(long number) {
+        return number == Post.NONE ? null : number;
+    }
+
+    private static ObjectNode governance(Governance governance) {
+        return Json.object()
+                .set("roster", of(governance.roster()))
+                .put("supply", governance.supply())
+                .set("proposals", Json.array(governance.proposals(), JsonRecords::proposal))
+                .set("convictions", Json.array(governance.convictions(), JsonRecords::conviction));
+    }
+
+    private static ObjectNode seat(Seat seat) {
+        return Json.object()
+                .put("id", seat.id())
+                .put("address", seat.address())
+                .put("nodeKey", seat.nodeKey().toString())
+                .put("blockKey", seat.blockKey().toString())
+                .put("operatorKey", seat.operatorKey().toString());
+    }
+
+    private static ObjectNode proposal(Proposal proposal) {
+        return Json.object()
+                .put("number", proposal.number())
+                .put("proposer", proposal.proposer())
+                .put("time", Json.time(proposal.timeMillis()))
+                .set("change", change(proposal.change()))
+                .set("approvers", Json.array(proposal.approvers(), JsonNodeFactory.instance::numberNode));
+    }
+
+    private static ObjectNode change(Change change) {
+        return switch (change) {
+            case Change.Admit admit ->
+                Json.object().set("admit", seat(admit.candidate().seat()));
+            case Change.Replace replace ->
+                Json.object().set("replace", seat(replace.candidate().seat()));
+            case Change.Remove remove -> Json.object().put("remove", remove.seat());
+            case Change.Issue issue ->
+                Json.object().put("issue", issue.amount()).put("to", AccountName.of(issue.recipient()));
+        };
+    }
+
+    private static ObjectNode conviction(Governance.Conviction conviction) {
+        return Json.object()
+                .put("seat", conviction.seat())
+                .put("nodeKey", conviction.nodeKey().toString())
+                .put("height", conviction.height());
+    }
+}

@@ -1,0 +1,52 @@
+package coop.tidewater.node.api;
+
+import java.time.Duration;
+
+/** Every bound on what clients can make a node hold. At each one, the request is refused and nothing else is lost. */
+final class Limits {
+    static final int MAX_CONNECTIONS = 4096;
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Requests that one connection has sent and has no answer to yet. */
+    static final int MAX_OPEN_PER_CONNECTION = 65_536;
+
+    /** Requests that have arrived and that nobody has looked at yet. */
+    static final int MAX_QUEUED_BYTES_PER_LANE = 8 << 20;
+
+    static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    /** How many requests of one connection are served before the next connection has its turn. */
+    static final int REQUESTS_PER_TURN = 64;
+
+    /** Actions that the node has taken and that have no receipt yet. */
+    static final int MAX_PENDING_ACTIONS = 100_000;
+
+    static final int MAX_PENDING_BYTES = 64 << 20;
+
+    /** Room for a pay run's window of 20,000. */
+    static final int MAX_PENDING_PER_ACCOUNT = 25_000;
+
+    static final int MAX_WAITERS_PER_ACTION = 16;
+
+    /** The last quarter of the room for actions, and for held reads, is kept for those with no more than this open. */
+    static final int MODEST_PER_ACCOUNT = 16;
+
+    static final int MODEST_PER_CONNECTION = 256;
+
+    /** Reads that wait for the node to reach their minimum position. */
+    static final int MAX_HELD_READS = 50_000;
+
+    static final Duration MAX_READ_WAIT = Duration.ofSeconds(2);
+
+    /** One answer holds blocks up to this size, or else a single block. */
+    static final int BLOCKS_ANSWER_BYTES = 1 << 20;
+
+    static final int EPOCHS_PER_ANSWER = 16;
+
+    private Limits() {}
+
+    /** Whether there is room for one more, when {@code used} of {@code limit} is taken. */
+    static boolean hasRoom(long used, long limit, boolean modest) {
+        return used < (modest ? limit : limit - limit / 4);
+    }
+}

@@ -1,0 +1,108 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** Answers from the ledger's newest certified block. It may wait for the disk, so it runs on a pool. */
+final class Reads {
+    private static final System.Logger LOG = System.getLogger(Reads.class.getName());
+
+    private final Ledger ledger;
+    private final Host host;
+    private final HeldReads held;
+    private final LongSupplier pendingActions;
+
+    Reads(Ledger ledger, Host host, HeldReads held, LongSupplier pendingActions) {
+        this.ledger = ledger;
+        this.host = host;
+        this.held = held;
+        this.pendingActions = pendingActions;
+    }
+
+    void serve(List<Ticket> turn) {
+        NodeStatus status = host.status();
+        long position = ledger.certified().header().position();
+        for (Ticket ticket : turn) {
+            if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
+                ticket.answer(notReady(status));
+            } else if (HeldReads.positionNeeded(ticket) > position) {
+                held.hold(ticket);
+            } else {
+                ticket.answer(answer(ticket.request()));
+            }
+        }
+    }
+
+    private Response answer(Request request) {
+        try {
+            return switch (request) {
+                case Request.Read read -> new Response.Value(ledger.read(read.query()));
+                case Request.FetchReceipt fetch ->
+                    receipt(fetch.actionId())
+                            .orElseGet(() -> notFound(
+                                    "receipt for that action; it may still be applied, or have been long ago"));
+                case Request.StateHashAt at ->
+                    ledger.stateHashAt(at.position())
+                            .<Response>map(Response.StateHash::new)
+                            .orElseGet(() -> notFound("block with position " + at.position() + " any more"));
+                case Request.Blocks blocks ->
+                    new Response.Blocks(ledger.blocks(blocks.fromHeight(), Limits.BLOCKS_ANSWER_BYTES));
+                case Request.Status _ -> status();
+                case Request.Submit _ -> throw new IllegalArgumentException("an action is not a read");
+            };
+        } catch (RuntimeException e) {
+            return failed(e);
+        }
+    }
+
+    /** For an action that can no longer take a position: its receipt, or else the proof of that. */
+    Optional<Response> finalWordOn(Action action) {
+        // The account is read first: if this action is what used the number, its receipt is then sure to be there.
+        var closed = new Response.Closed(ledger.read(new Query.OfAccount(action.signer())));
+        return switch (closed.standingOf(action)) {
+            case NUMBER_USED, NUMBER_RETIRED -> receipt(action.id()).or(() -> Optional.of(closed));
+            case EXPIRED -> Optional.of(closed);
+            case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> Optional.empty();
+        };
+    }
+
+    private Optional<Response> receipt(Hash actionId) {
+        return ledger.receipt(actionId).map(Response.Receipted::new);
+    }
+
+    Response.Status status() {
+        BlockHeader newest = ledger.certified().header();
+        return new Response.Status(
+                ledger.genesis().hash(),
+                host.status(),
+                newest.nextEpoch(),
+                newest.height(),
+                newest.position(),
+                pendingActions.getAsLong());
+    }
+
+    static Problem notReady(NodeStatus status) {
+        String phase = Json.slug(status.phase()).replace('-', ' ');
+        return new Problem(Code.NOT_READY, status.reason().isEmpty() ? phase : phase + "; " + status.reason());
+    }
+
+    static Problem failed(RuntimeException cause) {
+        LOG.log(System.Logger.Level.ERROR, "a client's request failed", cause);
+        return new Problem(Code.NOT_READY, "it could not read its ledger");
+    }
+
+    private static Problem notFound(String what) {
+        return new Problem(Code.NOT_FOUND, "it holds no " + what);
+    }
+}

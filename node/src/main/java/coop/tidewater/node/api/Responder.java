@@ -1,0 +1,11 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.Response;
+
+/** Writes answers in the form that a client asked for. Only the connection's event loop calls it. */
+interface Responder {
+    void write(Ticket ticket, Response response);
+
+    /** Sends what was written. */
+    void flush();
+}

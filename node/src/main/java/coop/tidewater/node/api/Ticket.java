@@ -1,0 +1,16 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+
+/** A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once. */
+record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
+    void answer(Response response) {
+        caller.answer(this, response);
+    }
+
+    void answer(Problem.Code code, String detail) {
+        answer(new Problem(code, detail));
+    }
+}

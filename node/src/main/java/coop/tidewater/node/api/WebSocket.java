@@ -1,0 +1,73 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.wire.MalformedException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+
+/** A connection that has become a WebSocket: binary messages of requests come in, and messages of frames go out. */
+final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
+    private static final WebSocketDecoderConfig DECODING = WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(Request.MAX_MESSAGE_BYTES)
+            .build();
+
+    private final Caller caller;
+
+    private WebSocket(Caller caller) {
+        this.caller = caller;
+    }
+
+    static void open(Channel channel, FullHttpRequest request, Caller caller, FrameWriter frames) {
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, DECODING).handshake(channel, request);
+        } catch (WebSocketHandshakeException e) {
+            throw new MalformedException("this path takes only WebSockets");
+        }
+        channel.pipeline().remove(HttpServerKeepAliveHandler.class);
+        channel.pipeline().replace(Router.class, "messages", new WebSocketFrameAggregator(Request.MAX_MESSAGE_BYTES));
+        channel.pipeline().addAfter("messages", "stream", new WebSocket(caller));
+        caller.respondWith(
+                new Chunks(channel, Chunks.frames(frames), BinaryWebSocketFrame::new, Long.MAX_VALUE, () -> {}));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        switch (frame) {
+            case BinaryWebSocketFrame _ -> ask(context, ByteBufUtil.getBytes(frame.content()));
+            case PingWebSocketFrame _ -> {
+                context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+            }
+            case PongWebSocketFrame _ -> {}
+            case CloseWebSocketFrame _ -> close(context, WebSocketCloseStatus.NORMAL_CLOSURE, "");
+            default -> close(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "messages must be binary");
+        }
+    }
+
+    private void ask(ChannelHandlerContext context, byte[] message) {
+        try {
+            caller.ask(Request.Tagged.decodeAll(message));
+        } catch (MalformedException e) {
+            close(context, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void close(ChannelHandlerContext context, WebSocketCloseStatus status, String reason) {
+        context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+    }
+}
