@@ -1,0 +1,94 @@
+package coop.tidewater.node.net;
+
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.roster.Seat;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Keeps calling each peer that it is this node's turn to call, until there is a link. It runs on the mesh's thread. */
+final class Dialer {
+    private static final int FIRST_PAUSE_MILLIS = 50;
+    private static final int MAX_PAUSE_MILLIS = 1_000;
+
+    private final Bootstrap bootstrap;
+    private final EventLoop loop;
+    private final Executor nameLookups;
+    private final NodeConfig config;
+    private final IntFunction<Optional<Seat>> toDial;
+    private final Consumer<String> complaints;
+
+    /** The peers that are being called, each with the pause before the next attempt. */
+    private final Map<Integer, Integer> pauseMillis = new HashMap<>();
+
+    /** @param toDial the seat of a peer, if it lacks a link and this node should make one */
+    Dialer(
+            Bootstrap bootstrap,
+            EventLoop loop,
+            Executor nameLookups,
+            NodeConfig config,
+            IntFunction<Optional<Seat>> toDial,
+            Consumer<String> complaints) {
+        this.bootstrap = bootstrap;
+        this.loop = loop;
+        this.nameLookups = nameLookups;
+        this.config = config;
+        this.toDial = toDial;
+        this.complaints = complaints;
+    }
+
+    /** Starts calling if that is needed and not under way. An attempt that succeeds lasts as long as its link. */
+    void consider(int peer) {
+        if (pauseMillis.putIfAbsent(peer, FIRST_PAUSE_MILLIS) == null) {
+            attempt(peer);
+        }
+    }
+
+    void succeeded(int peer) {
+        pauseMillis.replace(peer, FIRST_PAUSE_MILLIS);
+    }
+
+    private void attempt(int peer) {
+        toDial.apply(peer)
+                .ifPresentOrElse(seat -> nameLookups.execute(() -> dial(seat)), () -> pauseMillis.remove(peer));
+    }
+
+    private void dial(Seat seat) {
+        try {
+            Address detour = config.detours().get(seat.id());
+            InetSocketAddress remote = (detour == null ? Address.parse(seat.address()) : detour).resolve();
+            loop.execute(() -> connect(seat.id(), remote));
+        } catch (UnknownHostException | IllegalArgumentException e) {
+            loop.execute(() -> {
+                complaints.accept("cannot find node " + seat.id() + ": " + e.getMessage());
+                attemptLater(seat.id());
+            });
+        }
+    }
+
+    private void connect(int peer, InetSocketAddress remote) {
+        Bootstrap call = bootstrap.clone();
+        config.dialFrom().ifPresent(local -> call.localAddress(local, 0));
+        call.connect(remote).channel().closeFuture().addListener(_ -> attemptLater(peer));
+    }
+
+    /** The pause is random, so that two nodes that call each other at once, and both hang up, do not do so again. */
+    private void attemptLater(int peer) {
+        int pause = pauseMillis.getOrDefault(peer, FIRST_PAUSE_MILLIS);
+        pauseMillis.put(peer, Math.min(MAX_PAUSE_MILLIS, 2 * pause));
+        if (!loop.isShuttingDown()) {
+            loop.schedule(
+                    () -> attempt(peer), ThreadLocalRandom.current().nextInt(pause / 2, pause), TimeUnit.MILLISECONDS);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package coop.tidewater.node.net;
+
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a peer, above TLS. It carries frames: four bytes of length, then a {@link Hello} the first time and
+ * a {@link Message} after that. An empty frame is a heartbeat. Only the mesh's thread touches a link.
+ */
+final class Link extends ByteToMessageDecoder {
+    static final int HEARTBEAT_MILLIS = 1_500;
+    static final int SILENCE_MILLIS = 6_000;
+
+    static final int MAX_FRAME_BYTES = 4 << 20;
+    /** A block has to fit in one frame. Only a peer that was asked for blocks may send one this large. */
+    static final int MAX_BLOCKS_FRAME_BYTES = 512 << 20;
+
+    /** With this much handed to the replica and not yet dealt with, reading stops and TCP holds the peer back. */
+    private static final int MAX_UNHANDLED_BYTES = 512 << 10;
+    /** What each message counts for beyond its length, so that a flood of tiny ones is bounded too. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 2 << 10;
+
+    private static final byte[] HEARTBEAT = frame(_ -> {});
+
+    private final Mesh mesh;
+    private final Channel channel;
+    private final Hash network;
+    private final Traffic traffic;
+    private final AtomicInteger unhandledBytes = new AtomicInteger();
+    private @Nullable PublicKey key;
+    private int peer = -1;
+    private int unansweredFetches;
+    private @Nullable Throwable failure;
+
+    Link(Mesh mesh, Channel channel, Hash network, Traffic traffic) {
+        this.mesh = mesh;
+        this.channel = channel;
+        this.network = network;
+        this.traffic = traffic;
+    }
+
+    static byte[] frame(Consumer<Encoder> content) {
+        var out = new Encoder(512).raw(new byte[Integer.BYTES]);
+        content.accept(out);
+        return ByteBuffer.wrap(out.toBytes())
+                .putInt(out.size() - Integer.BYTES)
+                .array();
+    }
+
+    /** The peer's id, or -1 until it has said hello. */
+    int peer() {
+        return peer;
+    }
+
+    @Nullable
+    PublicKey key() {
+        return key;
+    }
+
+    SocketAddress remoteAddress() {
+        return channel.remoteAddress();
+    }
+
+    /** A link never skips a message, so one whose queue is full is closed. The replica repairs what was lost. */
+    void write(byte[] frame, boolean isFetch) {
+        if (failure != null || !channel.isActive()) {
+            return;
+        }
+        if (!channel.isWritable()) {
+            traffic.linksOverflowed.increment();
+            close(new IOException("it does not keep up with what is sent to it"));
+            return;
+        }
+        unansweredFetches += isFetch ? 1 : 0;
+        channel.write(Unpooled.wrappedBuffer(frame));
+    }
+
+    void flush() {
+        channel.flush();
+    }
+
+    /** Closes from beneath TLS, whose farewell would wait behind everything that a dead peer has not read. */
+    void close(Throwable reason) {
+        if (failure == null) {
+            failure = reason;
+            ChannelHandlerContext lowest = channel.pipeline().firstContext();
+            if (lowest != null) {
+                lowest.close();
+            }
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        while (failure == null && in.readableBytes() >= Integer.BYTES) {
+            int length = in.getInt(in.readerIndex());
+            if (length < 0 || length > (unansweredFetches > 0 ? MAX_BLOCKS_FRAME_BYTES : MAX_FRAME_BYTES)) {
+                reject(new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes is too long"));
+            } else if (in.readableBytes() < Integer.BYTES + length) {
+                return;
+            } else {
+                var frame = new byte[length];
+                in.skipBytes(Integer.BYTES).readBytes(frame);
+                receive(frame);
+            }
+        }
+        if (failure != null) {
+            in.skipBytes(in.readableBytes());
+        }
+    }
+
+    private void receive(byte[] frame) {
+        try {
+            if (peer < 0) {
+                Hello.check(new Decoder(frame), network);
+                peer = mesh.identify(this);
+                mesh.opened(this);
+            } else if (frame.length > 0) {
+                deliver(Decoder.whole(frame, in -> Message.decode(in, network)), frame.length + MESSAGE_OVERHEAD_BYTES);
+            }
+        } catch (MalformedException e) {
+            reject(e);
+        } catch (ProtocolException e) {
+            close(e);
+        }
+    }
+
+    private void reject(MalformedException problem) {
+        traffic.malformedMessages.increment();
+        close(new ProtocolException("it sent a malformed message: " + problem.getMessage()));
+    }
+
+    private void deliver(Message message, int weightBytes) {
+        traffic.receivedMessages.increment();
+        if (message instanceof Message.Blocks && unansweredFetches > 0) {
+            unansweredFetches--;
+        }
+        if (unhandledBytes.addAndGet(weightBytes) > MAX_UNHANDLED_BYTES) {
+            channel.config().setAutoRead(false);
+        }
+        mesh.listener().received(peer, message, () -> handled(weightBytes));
+    }
+
+    /** Called from the replica's thread. */
+    private void handled(int weightBytes) {
+        int left = unhandledBytes.addAndGet(-weightBytes);
+        if (left <= MAX_UNHANDLED_BYTES && left + weightBytes > MAX_UNHANDLED_BYTES) {
+            mesh.execute(() -> channel.config().setAutoRead(unhandledBytes.get() <= MAX_UNHANDLED_BYTES));
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+        switch (event) {
+            case SslHandshakeCompletionEvent handshake when handshake.isSuccess() -> sayHello();
+            case SslHandshakeCompletionEvent handshake -> close(handshake.cause());
+            case IdleStateEvent idle when idle.state() == IdleState.WRITER_IDLE -> sendHeartbeat();
+            case IdleStateEvent _ when channel.config().isAutoRead() ->
+                close(new IOException("it was silent for " + SILENCE_MILLIS + " ms"));
+            default -> super.userEventTriggered(context, event);
+        }
+    }
+
+    private void sayHello() throws IOException, CertificateException {
+        var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+        key = PinnedTls.keyIn(session.getPeerCertificates()[0]);
+        write(frame(out -> Hello.encode(network, out)), false);
+        flush();
+    }
+
+    private void sendHeartbeat() {
+        if (peer >= 0 && channel.isWritable()) {
+            write(HEARTBEAT, false);
+            flush();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close(cause);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        mesh.closed(this, failure == null ? new IOException("it closed the connection") : failure);
+    }
+}

@@ -1,0 +1,316 @@
+package coop.tidewater.node.net;
+
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's links to its peers: at most one to each, made by the one with the higher id. A node that has no seat in the
+ * roster that it knows calls everyone, since they may know a later roster. All links share one thread, and any thread
+ * may call the public methods.
+ */
+public final class Mesh implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Mesh.class.getName());
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 15_000;
+    /** Callers that have not yet proved a key, beyond one for each seat. One more pushes the oldest out. */
+    private static final int MAX_SPARE_STRANGERS = 256;
+    /** How long a node that has lost its seat keeps its links, so that it can learn of that. */
+    private static final int FAREWELL_MILLIS = 5_000;
+
+    private static final int COMPLAINT_INTERVAL_SECONDS = 10;
+
+    /** What may wait to be sent to each peer is an equal part of the first figure, within the other two. */
+    private static final int QUEUED_BYTES_IN_ALL = 256 << 20;
+
+    private static final int MIN_QUEUED_BYTES = 8 << 20;
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    /** Called on the mesh's thread. For each peer, messages come between connecting and disconnecting. */
+    public interface Listener {
+        void connected(int peer);
+
+        void disconnected(int peer);
+
+        /** {@code handled} must be run once the message is dealt with: a peer may have only so much outstanding. */
+        void received(int peer, Message message, Runnable handled);
+    }
+
+    private record Posting(int[] peers, byte[] frame, boolean isFetch) {}
+
+    private final NodeConfig config;
+    private final PublicKey ownKey;
+    private final Hash network;
+    private final Listener listener;
+    private final Traffic traffic = new Traffic();
+    private final PinnedTls tls;
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("links", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final EventLoop loop = group.next();
+    private final ExecutorService handshakes = occasionalThread("handshakes");
+    private final ExecutorService nameLookups = occasionalThread("name-lookups");
+    private final Dialer dialer;
+
+    private final Queue<Posting> postings = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, Link> links = new HashMap<>();
+    private final SequencedSet<Link> strangers = new LinkedHashSet<>();
+    private Roster roster;
+    private volatile Map<PublicKey, Integer> idsByKey = Map.of();
+    private long nextComplaintNanos = System.nanoTime();
+
+    public Mesh(NodeConfig config, SigningKey key, Hash network, Roster roster, Listener listener) {
+        this.config = config;
+        this.ownKey = key.publicKey();
+        this.network = network;
+        this.roster = roster;
+        this.listener = listener;
+        this.tls = new PinnedTls(key, theirs -> idsByKey.containsKey(theirs));
+        Bootstrap calls = new Bootstrap()
+                .group(loop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(initializer(true));
+        this.dialer = new Dialer(calls, loop, nameLookups, config, this::seatToDial, this::complain);
+    }
+
+    /** Listens, and begins to call. */
+    public void start() {
+        ChannelFuture bound;
+        try {
+            bound = new ServerBootstrap()
+                    .group(loop)
+                    .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                    .option(ChannelOption.SO_REUSEADDR, true)
+                    .childHandler(initializer(false))
+                    .bind(config.listen().resolve())
+                    .awaitUninterruptibly();
+        } catch (UnknownHostException e) {
+            throw SetupException.cannot("listen for peers on " + config.listen(), e);
+        }
+        if (!bound.isSuccess()) {
+            throw new SetupException(
+                    "cannot listen for peers on " + config.listen() + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        execute(() -> adopt(roster));
+    }
+
+    /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */
+    public void send(int[] peers, Message message) {
+        postings.add(new Posting(peers, Link.frame(message::encode), message instanceof Message.Fetch));
+    }
+
+    /** Sends all that waits, in one write to each peer. */
+    public void flush() {
+        if (!postings.isEmpty()) {
+            execute(this::writePostings);
+        }
+    }
+
+    public void follow(Roster next) {
+        execute(() -> adopt(next));
+    }
+
+    public Traffic traffic() {
+        return traffic;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+        handshakes.shutdownNow();
+        nameLookups.shutdownNow();
+    }
+
+    private void writePostings() {
+        var written = new LinkedHashSet<Link>();
+        for (Posting posting = postings.poll(); posting != null; posting = postings.poll()) {
+            for (int peer : posting.peers()) {
+                Link link = links.get(peer);
+                if (link != null) {
+                    link.write(posting.frame(), posting.isFetch());
+                    written.add(link);
+                }
+            }
+        }
+        written.forEach(Link::flush);
+    }
+
+    private void adopt(Roster next) {
+        roster = next;
+        idsByKey = next.seats().stream()
+                .filter(seat -> seat.id() != config.id())
+                .collect(toUnmodifiableMap(Seat::nodeKey, Seat::id, (first, _) -> first));
+        for (Link link : List.copyOf(links.values())) {
+            if (!isWelcome(link)) {
+                // A key that was replaced may be in the wrong hands, and must not speak for its seat a moment longer.
+                boolean isReplaced = next.creatorOf(link.peer()) >= 0;
+                Runnable dismiss = () -> link.close(new IOException("its key is no longer in the roster"));
+                loop.schedule(dismiss, isReplaced ? 0 : FAREWELL_MILLIS, MILLISECONDS);
+            }
+        }
+        next.seats().forEach(seat -> dialer.consider(seat.id()));
+    }
+
+    private boolean isWelcome(Link link) {
+        return Integer.valueOf(link.peer()).equals(idsByKey.get(link.key()));
+    }
+
+    private Optional<Seat> seatToDial(int peer) {
+        boolean isSeated = seatOf(config.id()).map(Seat::nodeKey).equals(Optional.of(ownKey));
+        boolean isOurTurn = isSeated ? peer < config.id() : peer != config.id();
+        return isOurTurn && !links.containsKey(peer) ? seatOf(peer) : Optional.empty();
+    }
+
+    private Optional<Seat> seatOf(int id) {
+        return Optional.of(roster.creatorOf(id)).filter(creator -> creator >= 0).map(roster::seat);
+    }
+
+    private ChannelInitializer<Channel> initializer(boolean isDialing) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                equip(channel, isDialing);
+            }
+        };
+    }
+
+    private void equip(Channel channel, boolean isDialing) {
+        int queuedBytes = Math.clamp(QUEUED_BYTES_IN_ALL / roster.size(), MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(queuedBytes, queuedBytes));
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        var encryption = new SslHandler(tls.newEngine(isDialing), handshakes);
+        encryption.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+        var link = new Link(this, channel, network, traffic);
+        var silence = new IdleStateHandler(Link.SILENCE_MILLIS, Link.HEARTBEAT_MILLIS, 0, MILLISECONDS);
+        channel.pipeline().addLast(traffic, silence, encryption, link);
+        if (!isDialing && strangers.add(link) && strangers.size() > roster.size() + MAX_SPARE_STRANGERS) {
+            strangers.removeFirst().close(new IOException("too many callers are waiting"));
+        }
+    }
+
+    /** The roster is asked again, because it may have changed since the handshake, and a resumed session has none. */
+    int identify(Link link) throws ProtocolException {
+        Integer peer = link.key() == null ? null : idsByKey.get(link.key());
+        if (peer == null) {
+            throw new ProtocolException("its key " + link.key() + " is not in the roster");
+        }
+        return peer;
+    }
+
+    /** A peer that calls again has given up on its old link, so the newer one wins. */
+    void opened(Link link) {
+        strangers.remove(link);
+        Link old = links.put(link.peer(), link);
+        if (old != null) {
+            old.close(new IOException("it made a new link"));
+            listener.disconnected(link.peer());
+        }
+        traffic.linksOpened.increment();
+        dialer.succeeded(link.peer());
+        LOG.log(INFO, "linked to node " + link.peer());
+        listener.connected(link.peer());
+    }
+
+    void closed(Link link, Throwable failure) {
+        strangers.remove(link);
+        if (loop.isShuttingDown()) {
+            return;
+        }
+        if (links.remove(link.peer(), link)) {
+            LOG.log(INFO, "lost the link to node " + link.peer() + ": " + failure.getMessage());
+            listener.disconnected(link.peer());
+            dialer.consider(link.peer());
+        }
+        Throwable fault = faultIn(failure);
+        if (fault != null) {
+            traffic.linksRefused.increment();
+            complain("hung up on " + link.remoteAddress() + ": " + fault.getMessage());
+        }
+    }
+
+    /** What the other side did wrong, as opposed to a connection that merely broke. */
+    private static @Nullable Throwable faultIn(Throwable failure) {
+        Throwable cause = failure;
+        while (cause != null && !(cause instanceof ProtocolException || cause instanceof CertificateException)) {
+            cause = cause.getCause();
+        }
+        return cause;
+    }
+
+    /** Outsiders can cause these, so they must not be able to fill the disk with them. */
+    private void complain(String complaint) {
+        if (System.nanoTime() - nextComplaintNanos >= 0) {
+            nextComplaintNanos = System.nanoTime() + SECONDS.toNanos(COMPLAINT_INTERVAL_SECONDS);
+            LOG.log(WARNING, complaint);
+        }
+    }
+
+    Listener listener() {
+        return listener;
+    }
+
+    void execute(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException closed) {
+            postings.clear();
+        }
+    }
+
+    private static ExecutorService occasionalThread(String name) {
+        return new ThreadPoolExecutor(
+                0, 1, 5, SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(name, true));
+    }
+}
