@@ -66,6 +66,10 @@ public record NodeConfig(
         return config;
     }
 
+    public long uplinkBytesPerSecond() {
+        return uplinkMegabits * 1_000_000L / Byte.SIZE;
+    }
+
     public Genesis readGenesis() {
         try {
             return Genesis.fromBytes(Files.readAllBytes(genesisFile));

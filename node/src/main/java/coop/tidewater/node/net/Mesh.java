@@ -127,6 +127,7 @@ public final class Mesh implements AutoCloseable {
 
     /** Listens, and begins to call. */
     public void start() {
+        loop.submit(() -> adopt(roster)).syncUninterruptibly();
         ChannelFuture bound;
         try {
             bound = new ServerBootstrap()
@@ -143,7 +144,6 @@ public final class Mesh implements AutoCloseable {
             throw new SetupException(
                     "cannot listen for peers on " + config.listen() + ": " + bound.cause().getMessage(), bound.cause());
         }
-        execute(() -> adopt(roster));
     }
 
     /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */

@@ -56,6 +56,10 @@ final class PinnedTls {
         }
     }
 
+    SSLContext context() {
+        return context;
+    }
+
     SSLEngine newEngine(boolean isDialing) {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(isDialing);

@@ -1,0 +1,24 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.node.NodeProcess;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "node", description = "Run one node until it is interrupted or killed.")
+final class NodeCommand implements Runnable {
+    @Parameters(paramLabel = "CONFIG", description = "The node's configuration file: see docs/OPERATING.md.")
+    private Path config;
+
+    @Option(
+            names = "--restored",
+            description = "The data folder is from a backup, or its event log is damaged."
+                    + " The node will sign nothing until a running network has moved past all that it may have signed.")
+    private boolean isRestored;
+
+    @Override
+    public void run() {
+        NodeProcess.run(config, isRestored);
+    }
+}

@@ -1,0 +1,114 @@
+package coop.tidewater.node;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.core.Progress;
+import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.net.Traffic;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
+
+/** What a node shows at /metrics. Each figure is read when asked for, so none costs anything in between. */
+record Metrics(PrometheusRegistry registry) {
+    void watch(RealEffects parts, Tally tally, Ledger ledger) {
+        watchProcess();
+        watchLinks(parts.mesh().traffic());
+        watchReplica(parts.loop(), tally);
+        gauge("commons_halted", "1 if the node has halted", () -> parts.threads().isStopped() ? 1 : 0);
+        gauge("commons_log_backlog_bytes", "Events not yet in the log", parts.log()::backlogBytes);
+        gauge("commons_events_unapplied", "Events with payload not yet applied", parts.signatures()::eventsHeld);
+        gauge("commons_position", "The newest certified position", () -> ledger.certified().header().position());
+        gauge("commons_durable_height", "The newest block on disk", () -> ledger.durable().header().height());
+    }
+
+    private void watchReplica(ReplicaLoop loop, Tally tally) {
+        gauge("commons_replica_backlog", "Inputs waiting for the replica", loop::backlog);
+        progress(loop, "commons_epoch", "The roster's epoch", Progress::epoch);
+        progress(loop, "commons_round", "The highest round in the graph", Progress::round);
+        progress(loop, "commons_decided_round", "The newest decided round", Progress::decidedRound);
+        progress(loop, "commons_certified_height", "The newest certified block", Progress::certifiedHeight);
+        progress(loop, "commons_network_height", "A height that an honest peer has", Progress::networkHeight);
+        progress(loop, "commons_peers", "Peers with a link", Progress::peersConnected);
+        progress(loop, "commons_events_held", "Events in the graph", Progress::eventsHeld);
+        progress(loop, "commons_events_waiting", "Events waiting for a parent", Progress::eventsWaiting);
+        progress(loop, "commons_outbox_bytes", "Actions taken and not yet settled", Progress::outboxBytes);
+        CounterWithCallback.builder()
+                .name("commons_replica_total")
+                .help("What the replica has done")
+                .labelNames("what")
+                .callback(report -> {
+                    for (Tally.Mark mark : Tally.Mark.values()) {
+                        report.call((double) tally.count(mark), mark.name().toLowerCase(Locale.ROOT));
+                    }
+                })
+                .register(registry);
+    }
+
+    private void watchLinks(Traffic traffic) {
+        counter("commons_peer_sent_bytes_total", "Sent to peers", traffic.sentBytes::doubleValue);
+        counter("commons_peer_received_bytes_total", "Received from peers", traffic.receivedBytes::doubleValue);
+        counter("commons_peer_received_messages_total", "Received from peers", traffic.receivedMessages::doubleValue);
+        counter("commons_peer_malformed_messages_total", "Each ends a link", traffic.malformedMessages::doubleValue);
+        counter("commons_links_opened_total", "Links made", traffic.linksOpened::doubleValue);
+        counter("commons_links_refused_total", "Wrong key, version or message", traffic.linksRefused::doubleValue);
+        counter("commons_links_overflowed_total", "Closed with a full queue", traffic.linksOverflowed::doubleValue);
+    }
+
+    private void watchProcess() {
+        counter("process_cpu_seconds_total", "Processor time used", Metrics::cpuSeconds);
+        gauge("process_resident_memory_bytes", "Memory in use, on Linux", Metrics::residentBytes);
+        counter("jvm_gc_seconds_total", "Time spent collecting garbage", Metrics::garbageCollectionSeconds);
+        Runtime jvm = Runtime.getRuntime();
+        gauge("jvm_heap_used_bytes", "Heap in use", () -> (double) (jvm.totalMemory() - jvm.freeMemory()));
+    }
+
+    private static double cpuSeconds() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+    }
+
+    private static double garbageCollectionSeconds() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum()
+                / 1e3;
+    }
+
+    private static double residentBytes() {
+        try (var lines = Files.lines(Path.of("/proc/self/status"))) {
+            return lines.filter(line -> line.startsWith("VmRSS:"))
+                    .mapToDouble(line -> 1024 * Double.parseDouble(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException notLinux) {
+            return 0;
+        }
+    }
+
+    private void progress(ReplicaLoop loop, String name, String help, ToLongFunction<Progress> figure) {
+        gauge(name, help, () -> loop.progress().map(figure::applyAsLong).orElse(0L).doubleValue());
+    }
+
+    private void gauge(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(report -> report.call(value.getAsDouble()))
+                .register(registry);
+    }
+
+    private void counter(String name, String help, DoubleSupplier value) {
+        CounterWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(report -> report.call(value.getAsDouble()))
+                .register(registry);
+    }
+}

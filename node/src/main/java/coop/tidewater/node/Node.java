@@ -1,0 +1,170 @@
+package coop.tidewater.node;
+
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.api.ApiServer;
+import coop.tidewater.node.api.Host;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Pace;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Settings;
+import coop.tidewater.node.core.Start;
+import coop.tidewater.node.log.LogWriter;
+import coop.tidewater.node.net.Mesh;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Roster;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+
+/**
+ * A running node: the {@link Replica}, and the threads that give it sockets, disks and a clock.
+ *
+ * <pre>
+ *   peers -- Mesh ---------+                +-- LogWriter      the event log
+ *                          +-- ReplicaLoop -+-- SignaturePool  the actions' signatures
+ *   clients -- ApiServer --+                +-- Applier        the ledger, whose receipts go to the ApiServer
+ *                                           +-- BlockServer    history, for peers that are behind
+ * </pre>
+ */
+public final class Node implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Node.class.getName());
+
+    private final NodeConfig config;
+    private final Threads threads = new Threads();
+    private final Clock clock;
+    private final ReplicaLoop loop;
+    private final Host host;
+    /** The newest first, which is the order of closing. */
+    private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
+
+    private Node(NodeConfig config) {
+        this.config = config;
+        this.clock = new SystemClock(config.clockOffsetMillis());
+        this.loop = new ReplicaLoop(threads, clock);
+        this.host = new ReplicaHost(config.id(), loop, threads);
+    }
+
+    /**
+     * @param isRestored the operator's word that the data folder may lack what this node has signed
+     * @throws SetupException if it cannot start, in which case nothing is left open
+     */
+    public static Node start(NodeConfig config, boolean isRestored) {
+        var node = new Node(config);
+        try {
+            node.assemble(config.readGenesis(), NodeKeys.read(config.keyFile()), isRestored);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e instanceof SetupException clear ? clear : new SetupException("cannot start: " + e.getMessage(), e);
+        }
+    }
+
+    private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored) throws IOException {
+        Hash network = genesis.hash();
+        DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
+        Recovery recovery = Recovery.of(data, network, isRestored);
+        keep(recovery.disk());
+        Ledger ledger = keep(Ledger.open(genesis, config.foundingState(), data.ledger()));
+        BlockHeader certified = ledger.certified().header();
+        Roster roster = ledger.roster();
+        keep(threads);
+
+        var registry = new PrometheusRegistry();
+        Executor checkers = threads.pool("signatures", Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
+        ApiServer api = keep(ApiServer.start(config.api().resolve(), ledger, host, checkers, registry));
+
+        var log = new LogWriter(
+                recovery.log(),
+                threads.start("log"),
+                mark -> loop.post(replica -> replica.synced(mark)),
+                data::ownEventIsDurable);
+        var signatures = new SignaturePool(network, checkers);
+        var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
+        var blocks = new BlockServer(threads.start("blocks"), ledger, mesh, config.uplinkBytesPerSecond());
+        var notary = new KeyNotary(keys);
+        var effects = new RealEffects(mesh, blocks, log, signatures, applier, notary, loop, threads, certified);
+        threads.onHalt(reason -> halted(reason, mesh, data));
+
+        long seed = new SecureRandom().nextLong();
+        var start = new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
+        announce(genesis, start, keys);
+        var replica = new Replica(start, settings(), notary, clock, effects);
+        new Metrics(registry).watch(effects, replica.tally(), ledger);
+        mesh.start();
+        loop.start(replica, mesh::flush);
+    }
+
+    private Settings settings() {
+        long uplink = config.uplinkBytesPerSecond();
+        Settings standard = Settings.standard(uplink);
+        IntFunction<Pace> pace =
+                switch (config.gossip()) {
+                    case STANDARD -> standard.pace();
+                    case PAPER -> size -> Pace.paper(size, uplink);
+                    case WIDE -> size -> Pace.wide(size, uplink);
+                };
+        return new Settings(standard.rules(), pace, standard.memo());
+    }
+
+    private void announce(Genesis genesis, Start start, NodeKeys keys) {
+        LOG.log(INFO, "node " + config.id() + " of " + genesis);
+        LOG.log(INFO, "clients on " + config.api() + ", peers on " + config.listen());
+        LOG.log(INFO, "at block " + start.certified().height() + ", with " + start.logged().size() + " logged events");
+        int creator = start.roster().creatorOf(config.id());
+        if (creator < 0 || !keys.holds(start.roster().seat(creator))) {
+            LOG.log(INFO, "the keys in " + config.keyFile() + " are not those of seat " + config.id() + " in epoch "
+                    + start.roster().epoch() + "; unless they have been admitted since, no peer will answer");
+        }
+        if (!SigningKey.isAccelerated()) {
+            LOG.log(WARNING, "Corretto's native library did not load, so signatures will cost twice as much");
+        }
+    }
+
+    private static void halted(String reason, Mesh mesh, DataFolder data) {
+        LOG.log(ERROR, "HALTED: " + reason);
+        mesh.close();
+        try {
+            data.recordHalt(reason);
+        } catch (IOException e) {
+            LOG.log(ERROR, "could not record the halt: " + e.getMessage());
+        }
+    }
+
+    public NodeStatus status() {
+        return host.status();
+    }
+
+    private <T extends AutoCloseable> T keep(T part) {
+        opened.push(part);
+        return part;
+    }
+
+    /** For a node inside a larger program. Nothing depends on it: a node may always just be killed. */
+    @Override
+    public void close() {
+        for (AutoCloseable part = opened.poll(); part != null; part = opened.poll()) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.log(WARNING, "could not close " + part, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
+/** A process that is one node. */
+public final class NodeProcess {
+    private static final String LOG_FORMAT = "%1$tF %1$tT.%1$tL %4$s %5$s%6$s%n";
+
+    private NodeProcess() {}
+
+    /** How a local network starts its nodes, with a configuration file. People use {@code commons node}. */
+    public static void main(String[] arguments) {
+        Long parent = Long.getLong("commons.parent");
+        if (parent != null) {
+            ProcessHandle.of(parent)
+                    .ifPresentOrElse(process -> process.onExit().thenRun(() -> System.exit(0)), () -> System.exit(0));
+        }
+        try {
+            run(Path.of(arguments[0]), false);
+        } catch (SetupException e) {
+            System.err.println("error: " + e.getMessage());
+            System.exit(1);
+        }
+    }
+
+    /**
+     * Runs until the process is ended, in whatever way: being killed is the normal way to stop. A node that has halted
+     * stays up, to say why, and so that no supervisor restarts it before a person has looked.
+     */
+    public static void run(Path configFile, boolean isRestored) {
+        if (System.getProperty("java.util.logging.config.file") == null) {
+            System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
+        }
+        Node.start(NodeConfig.read(configFile), isRestored);
+        new Semaphore(0).acquireUninterruptibly();
+    }
+}

@@ -1,0 +1,46 @@
+package coop.tidewater.node;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.log.CorruptLogException;
+import coop.tidewater.node.log.EventLog;
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The event log as a starting node finds it. */
+record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskIsOriginal) {
+    private static final System.Logger LOG = System.getLogger(Node.class.getName());
+
+    /** @param isRestored the operator's word that the folder may lack what the node has signed */
+    static Recovery of(DataFolder data, Hash network, boolean isRestored) throws IOException {
+        if (isRestored) {
+            data.declareRestored();
+        }
+        try {
+            return read(data, network);
+        } catch (CorruptLogException damage) {
+            if (!isRestored) {
+                throw new SetupException(
+                        damage.getMessage() + ". Check the disk. Then start once with --restored, which sets the log"
+                                + " aside and catches up from the other nodes.",
+                        damage);
+            }
+            LOG.log(WARNING, damage.getMessage() + "; it is kept in " + data.setEventsAside());
+            return read(data, network);
+        }
+    }
+
+    private static Recovery read(DataFolder data, Hash network) throws IOException {
+        var disk = new FolderDisk(data.events());
+        var events = new ArrayList<Event>();
+        EventLog log = EventLog.open(disk, network, EventLog.SEGMENT_BYTES, new SecureRandom(), events::add);
+        return new Recovery(disk, log, events, data.isOriginal(log.ownNewest() != null));
+    }
+}

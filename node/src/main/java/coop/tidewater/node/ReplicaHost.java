@@ -1,0 +1,50 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.api.Host;
+import coop.tidewater.node.core.Progress;
+import coop.tidewater.node.core.Submission;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.NodeStatus.Phase;
+import coop.tidewater.protocol.event.Item;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The replica as the API sees it, from other threads. */
+record ReplicaHost(int id, ReplicaLoop loop, Threads threads) implements Host {
+    @Override
+    public NodeStatus status() {
+        Optional<String> halt = threads.haltReason();
+        Optional<Progress> progress = loop.progress();
+        Optional<String> waitingFor =
+                progress.isEmpty() ? Optional.of("its event log") : progress.get().waitingFor();
+        return new NodeStatus(
+                id,
+                halt.isPresent() ? Phase.HALTED : loop.phase(),
+                halt.or(() -> waitingFor.map("waiting for "::concat)).orElse(""),
+                progress.map(Progress::peersConnected).orElse(0),
+                progress.map(Progress::round).orElse(0L),
+                progress.map(Progress::eventsHeld).orElse(0));
+    }
+
+    @Override
+    public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+        loop.post(replica -> {
+            var left = new ArrayList<Item>();
+            for (Item action : actions) {
+                if (replica.submit(action) != Submission.TAKEN) {
+                    left.add(action);
+                }
+            }
+            if (!left.isEmpty()) {
+                refused.accept(left);
+            }
+        });
+    }
+
+    @Override
+    public void settle(List<Item> actions) {
+        loop.post(replica -> actions.forEach(replica::settle));
+    }
+}

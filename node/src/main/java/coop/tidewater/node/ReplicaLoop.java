@@ -1,0 +1,107 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Progress;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.net.Mesh;
+import coop.tidewater.protocol.api.NodeStatus.Phase;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The one thread that touches the {@link Replica}. Each source of inputs bounds how many of its own are waiting. */
+final class ReplicaLoop implements Mesh.Listener {
+    /** After this many inputs, timers get their turn and messages go out. */
+    private static final int MAX_INPUTS_PER_TICK = 64;
+
+    private static final int PROGRESS_MILLIS = 20;
+
+    private final BlockingQueue<Consumer<Replica>> inputs = new LinkedBlockingQueue<>();
+    private final Threads threads;
+    private final Clock clock;
+    private volatile @Nullable Progress progress;
+    private volatile Phase phase = Phase.STARTING;
+    private long progressDueMillis;
+
+    ReplicaLoop(Threads threads, Clock clock) {
+        this.threads = threads;
+        this.clock = clock;
+    }
+
+    void post(Consumer<Replica> input) {
+        if (!threads.isStopped()) {
+            inputs.add(input);
+        }
+    }
+
+    /** As of a moment ago, or empty until the loop has begun. */
+    Optional<Progress> progress() {
+        return Optional.ofNullable(progress);
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    int backlog() {
+        return inputs.size();
+    }
+
+    void start(Replica replica, Runnable afterTick) {
+        threads.start("replica").execute(() -> {
+            while (!threads.isStopped()) {
+                long dueMillis = replica.tick();
+                afterTick.run();
+                publishProgress(replica);
+                takeInputs(replica, dueMillis);
+            }
+        });
+    }
+
+    private void takeInputs(Replica replica, long dueMillis) {
+        Consumer<Replica> input;
+        try {
+            input = inputs.poll(Math.max(1, dueMillis - clock.nowMillis()), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("the replica was interrupted", e);
+        }
+        for (int taken = 1; input != null && !threads.isStopped(); taken++) {
+            input.accept(replica);
+            input = taken < MAX_INPUTS_PER_TICK ? inputs.poll() : null;
+        }
+    }
+
+    private void publishProgress(Replica replica) {
+        if (clock.nowMillis() >= progressDueMillis) {
+            progressDueMillis = clock.nowMillis() + PROGRESS_MILLIS;
+            Progress now = replica.progress();
+            progress = now;
+            // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
+            if (now.isCurrent() || now.networkHeight() >= 0) {
+                phase = now.isCurrent() ? Phase.SERVING : Phase.CATCHING_UP;
+            }
+        }
+    }
+
+    @Override
+    public void connected(int peer) {
+        post(replica -> replica.connected(peer));
+    }
+
+    @Override
+    public void disconnected(int peer) {
+        post(replica -> replica.disconnected(peer));
+    }
+
+    @Override
+    public void received(int peer, Message message, Runnable handled) {
+        post(replica -> {
+            replica.receive(peer, message);
+            handled.run();
+        });
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.node;
+
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+
+/**
+ * Checks the signatures in an event while the graph is still ordering it. This is only ever a head start: a verdict
+ * depends on the bytes alone, and whatever has not been checked by the time it is applied is checked then.
+ */
+final class SignaturePool {
+    private record Check(long epoch, FutureTask<CheckedEvent> task) {}
+
+    private final Hash network;
+    private final Executor threads;
+    /** Only events that the graph holds, so the graph's limits are this map's. */
+    private final Map<EventRef, Check> checks = new ConcurrentHashMap<>();
+
+    SignaturePool(Hash network, Executor threads) {
+        this.network = network;
+        this.threads = threads;
+    }
+
+    /** @param isOwn whether this process made the event, and so has already checked each of its items */
+    void begin(Event event, Roster roster, boolean isOwn) {
+        var task = new FutureTask<>(() ->
+                isOwn ? CheckedEvent.of(event, network, roster, _ -> true) : CheckedEvent.of(event, network, roster));
+        checks.put(event.ref(), new Check(event.epoch(), task));
+        threads.execute(task);
+    }
+
+    /** Waits for the events' verdicts, and lends a hand with those that no thread has begun. */
+    List<CheckedEvent> finish(List<Event> events, Roster roster) {
+        for (Event event : events) {
+            if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
+                begin(event, roster, false);
+            }
+        }
+        for (Event event : events.reversed()) {
+            Check check = checks.get(event.ref());
+            if (check != null) {
+                check.task().run();
+            }
+        }
+        return events.stream().map(event -> take(event, roster)).toList();
+    }
+
+    private CheckedEvent take(Event event, Roster roster) {
+        Check check = checks.remove(event.ref());
+        if (check == null) {
+            return CheckedEvent.of(event, network, roster);
+        }
+        try {
+            check.task().run();
+            return check.task().get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw new IllegalStateException("the signatures in " + event + " could not be checked", e);
+        }
+    }
+
+    /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
+    void forgetBelow(long epoch, long round) {
+        checks.forEach((ref, check) -> {
+            if (check.epoch() < epoch || (check.epoch() == epoch && ref.round() < round)) {
+                checks.remove(ref);
+                check.task().cancel(false);
+            }
+        });
+    }
+
+    /** Finds the items that are well-signed actions. */
+    void screen(List<Item> items, Consumer<List<Item>> wellSigned) {
+        threads.execute(
+                () -> wellSigned.accept(items.stream().filter(this::isWellSigned).toList()));
+    }
+
+    private boolean isWellSigned(Item item) {
+        try {
+            return Action.of(item.bytes()).verifies(network);
+        } catch (MalformedException notAnAction) {
+            return false;
+        }
+    }
+
+    int eventsHeld() {
+        return checks.size();
+    }
+}

@@ -1,0 +1,23 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.core.Clock;
+import java.util.concurrent.TimeUnit;
+
+final class SystemClock implements Clock {
+    private final long startNanos = System.nanoTime();
+    private final long offsetMillis;
+
+    SystemClock(long offsetMillis) {
+        this.offsetMillis = offsetMillis;
+    }
+
+    @Override
+    public long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis() + offsetMillis;
+    }
+}

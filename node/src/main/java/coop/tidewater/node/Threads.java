@@ -1,0 +1,83 @@
+package coop.tidewater.node;
+
+import static java.lang.System.Logger.Level.ERROR;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A node's working threads, which stop together. An exception that gets out of any task is a broken invariant or a
+ * broken disk, and halts them all: from then on no task begins, so nothing more is signed, written or applied.
+ */
+final class Threads implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Threads.class.getName());
+
+    private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<String> halt = new CompletableFuture<>();
+    private volatile boolean isStopped;
+
+    /** One thread, which runs tasks in the order given. Whoever gives it tasks keeps their number bounded. */
+    Executor start(String name) {
+        Executor thread = pool(name, 1);
+        return task -> thread.execute(() -> run(name, task));
+    }
+
+    /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
+    Executor pool(String name, int count) {
+        var pool = new ThreadPoolExecutor(
+                count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pools.add(pool);
+        return pool;
+    }
+
+    private void run(String name, Runnable task) {
+        try {
+            if (!isStopped) {
+                task.run();
+            }
+        } catch (RuntimeException | Error failure) {
+            if (!isStopped) {
+                isStopped = true;
+                LOG.log(ERROR, "the " + name + " thread failed", failure);
+                halt(failure.getMessage() == null ? failure.toString() : failure.getMessage());
+            }
+        }
+    }
+
+    void halt(String reason) {
+        isStopped = true;
+        halt.complete(reason);
+    }
+
+    void onHalt(Consumer<String> action) {
+        halt.thenAcceptAsync(action, task -> Thread.ofPlatform().name("halt").start(task));
+    }
+
+    Optional<String> haltReason() {
+        return halt.isDone() ? Optional.of(halt.join()) : Optional.empty();
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Lets the running tasks finish, and drops the rest. It interrupts none, since that would close their files. */
+    @Override
+    public void close() {
+        isStopped = true;
+        pools.forEach(ThreadPoolExecutor::close);
+    }
+}

@@ -1,0 +1,127 @@
+package coop.tidewater.node.log;
+
+import coop.tidewater.protocol.event.Event;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps the {@link EventLog} on a thread of its own. Syncs that are asked for while the disk is busy become one.
+ * {@link #append} and {@link #sync} are for the replica's thread.
+ */
+public final class LogWriter {
+    /** Events are handed over in batches, to spare the writing thread a wake-up for each. */
+    private static final int BATCH_EVENTS = 16;
+
+    /** A disk that is this far behind makes the replica wait, which to its peers is just a pause. */
+    private static final int MAX_BACKLOG_BYTES = 128 << 20;
+
+    private static final int EVENT_OVERHEAD_BYTES = 512;
+
+    /** Something that the writing thread does. */
+    public interface Step {
+        void run() throws IOException;
+    }
+
+    private record Entry(Event event, boolean own) {}
+
+    private final EventLog log;
+    private final Executor thread;
+    private final LongConsumer synced;
+    private final Step firstOwnEventSynced;
+    private final Semaphore roomBytes = new Semaphore(MAX_BACKLOG_BYTES);
+    private final List<Entry> batch = new ArrayList<>();
+    private final Queue<Entry> handedOver = new ConcurrentLinkedQueue<>();
+    private volatile long requestedMark;
+
+    private long syncedMark;
+    private boolean hasAppendedOwn;
+    private boolean hasSyncedOwn;
+
+    /** @param thread runs tasks in order, and none after one has failed */
+    public LogWriter(EventLog log, Executor thread, LongConsumer synced, Step firstOwnEventSynced) {
+        this.log = log;
+        this.thread = thread;
+        this.synced = synced;
+        this.firstOwnEventSynced = firstOwnEventSynced;
+    }
+
+    public void append(Event event, boolean own) {
+        batch.add(new Entry(event, own));
+        if (batch.size() >= BATCH_EVENTS) {
+            handOver();
+            submit(this::appendHandedOver);
+        }
+    }
+
+    /** Reports the mark, or a later one, once all that was appended before this call is durable. */
+    public void sync(long mark) {
+        handOver();
+        requestedMark = mark;
+        submit(this::syncIfDue);
+    }
+
+    public void trim(long epoch, long round) {
+        submit(() -> log.trim(epoch, round));
+    }
+
+    public int backlogBytes() {
+        return MAX_BACKLOG_BYTES - roomBytes.availablePermits();
+    }
+
+    private void handOver() {
+        int bytes = batch.stream().mapToInt(entry -> weightOf(entry.event())).sum();
+        try {
+            roomBytes.acquire(bytes);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("stopped while waiting for the disk", e);
+        }
+        handedOver.addAll(batch);
+        batch.clear();
+    }
+
+    private void appendHandedOver() throws IOException {
+        for (Entry entry = handedOver.poll(); entry != null; entry = handedOver.poll()) {
+            log.append(entry.event(), entry.own());
+            hasAppendedOwn |= entry.own();
+            roomBytes.release(weightOf(entry.event()));
+        }
+    }
+
+    private void syncIfDue() throws IOException {
+        // The mark is read first, so all that it covers has been handed over by the time of appending.
+        long mark = requestedMark;
+        if (mark > syncedMark) {
+            appendHandedOver();
+            log.sync();
+            if (hasAppendedOwn && !hasSyncedOwn) {
+                firstOwnEventSynced.run();
+                hasSyncedOwn = true;
+            }
+            syncedMark = mark;
+            synced.accept(mark);
+        }
+    }
+
+    private static int weightOf(Event event) {
+        return EVENT_OVERHEAD_BYTES
+                + event.payload().sizeBytes()
+                + Long.BYTES * event.parents().size();
+    }
+
+    private void submit(Step step) {
+        thread.execute(() -> {
+            try {
+                step.run();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot write the event log: " + e.getMessage(), e);
+            }
+        });
+    }
+}

@@ -1,0 +1,216 @@
+package coop.tidewater.node.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.FreePorts;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MeshTest {
+    private static final Hash NETWORK = Hash.of(new byte[] {1});
+    private static final Message LARGE =
+            new Message.Parcel(0, Collections.nCopies(64, new Item(new byte[Item.MAX_BYTES])));
+
+    private final List<Peer> peers = new ArrayList<>();
+    private final Peer zero = new Peer(0);
+    private final Peer one = new Peer(1);
+    private final Roster both = new Roster(0, List.of(zero.seat, one.seat));
+
+    @AfterEach
+    void stop() {
+        peers.forEach(Peer::stop);
+    }
+
+    @Test
+    void messagesArriveInOrderAndALinkComesBackAfterARestart() throws Exception {
+        link();
+        for (int i = 0; i < 5_000; i++) {
+            one.send(0, new Message.Echo(i));
+        }
+        for (int i = 0; i < 5_000; i++) {
+            assertThat(zero.next()).isEqualTo(new Message.Echo(i));
+        }
+
+        zero.stop();
+        assertThat(one.next()).isEqualTo("lost 0");
+        zero.start(both);
+        assertThat(one.next()).isEqualTo("linked 0");
+    }
+
+    @Test
+    void anUnknownKeyGetsNoFurtherThanTheHandshakeUntilItIsAdmitted() throws Exception {
+        var before = new Roster(0, List.of(one.seat));
+        one.start(before);
+        zero.start(before);
+        await(() -> one.mesh.traffic().linksRefused.sum() > 0);
+        assertThat(one.heard).isEmpty();
+        assertThat(zero.heard).isEmpty();
+
+        one.mesh.follow(new Roster(1, both.seats()));
+        assertThat(one.next()).isEqualTo("linked 0");
+        assertThat(zero.next()).isEqualTo("linked 1");
+    }
+
+    @Test
+    void aReplacedKeyLosesItsLink() throws Exception {
+        link();
+        zero.mesh.follow(new Roster(1, List.of(zero.seat, new Peer(1).seat)));
+        assertThat(zero.next()).isEqualTo("lost 1");
+        await(() -> zero.mesh.traffic().linksRefused.sum() > 0);
+        assertThat(zero.heard).isEmpty();
+    }
+
+    @Test
+    void anotherVersionOrNetworkIsRefused() throws Exception {
+        zero.start(both);
+        awaitHangUp(callAsOne(Link.frame(out -> NETWORK.encode(out.varint(Hello.VERSION + 1)))));
+        awaitHangUp(callAsOne(Link.frame(out -> Hello.encode(Hash.ZERO, out))));
+        await(() -> zero.mesh.traffic().linksRefused.sum() == 2);
+        assertThat(zero.heard).isEmpty();
+    }
+
+    @Test
+    void aMalformedOrOversizedFrameEndsTheLink() throws Exception {
+        zero.start(both);
+        for (byte[] frame : List.of(Link.frame(out -> out.octet(99)), new byte[] {0, 0x50, 0, 0})) {
+            awaitHangUp(callAsOne(hello(), frame));
+            assertThat(List.of(zero.next(), zero.next())).containsExactly("linked 1", "lost 1");
+        }
+        assertThat(zero.mesh.traffic().malformedMessages.sum()).isEqualTo(2);
+    }
+
+    @Test
+    void aSilentPeerIsDropped() throws Exception {
+        zero.start(both);
+        awaitHangUp(callAsOne(hello()));
+        assertThat(List.of(zero.next(), zero.next())).containsExactly("linked 1", "lost 1");
+    }
+
+    @Test
+    void aPeerThatDoesNotKeepUpIsHeldBackAndThenCutOff() throws Exception {
+        link();
+        zero.isStuck = true;
+        for (int i = 0; i < 500 && one.mesh.traffic().linksOverflowed.sum() == 0; i++) {
+            one.send(0, LARGE);
+            Thread.sleep(2);
+        }
+        assertThat(one.next()).isEqualTo("lost 0");
+        assertThat(one.mesh.traffic().linksOverflowed.sum()).isPositive();
+        assertThat(zero.mesh.traffic().receivedMessages.sum()).isLessThan(10);
+    }
+
+    private void link() throws InterruptedException {
+        zero.start(both);
+        one.start(both);
+        assertThat(zero.next()).isEqualTo("linked 1");
+        assertThat(one.next()).isEqualTo("linked 0");
+    }
+
+    private static byte[] hello() {
+        return Link.frame(out -> Hello.encode(NETWORK, out));
+    }
+
+    private Socket callAsOne(byte[]... frames) throws IOException {
+        var tls = new PinnedTls(one.keys.nodeKey(), _ -> true);
+        Socket socket = tls.context().getSocketFactory().createSocket(zero.address.host(), zero.address.port());
+        for (byte[] frame : frames) {
+            socket.getOutputStream().write(frame);
+        }
+        return socket;
+    }
+
+    private static void awaitHangUp(Socket socket) throws IOException {
+        try (socket) {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (SocketException | SSLException abrupt) {
+            // That is a hang-up too.
+        }
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+
+    private final class Peer implements Mesh.Listener {
+        final NodeKeys keys = NodeKeys.generate();
+        final Address address = FreePorts.next();
+        final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        final Seat seat;
+        Mesh mesh;
+        volatile boolean isStuck;
+
+        Peer(int id) {
+            seat = keys.seat(id, keys.nodeKey().publicKey(), address);
+            peers.add(this);
+        }
+
+        void start(Roster roster) {
+            Path none = Path.of("");
+            var config = new NodeConfig(
+                    seat.id(), none, none, none, none, address, address, Optional.empty(), Map.of(), 1,
+                    NodeConfig.Gossip.STANDARD, 0);
+            mesh = new Mesh(config, keys.nodeKey(), NETWORK, roster, this);
+            mesh.start();
+        }
+
+        void stop() {
+            if (mesh != null) {
+                mesh.close();
+            }
+        }
+
+        void send(int peer, Message message) {
+            mesh.send(new int[] {peer}, message);
+            mesh.flush();
+        }
+
+        Object next() throws InterruptedException {
+            return heard.poll(50, SECONDS);
+        }
+
+        @Override
+        public void connected(int peer) {
+            heard.add("linked " + peer);
+        }
+
+        @Override
+        public void disconnected(int peer) {
+            heard.add("lost " + peer);
+        }
+
+        @Override
+        public void received(int peer, Message message, Runnable handled) {
+            heard.add(message);
+            if (!isStuck) {
+                handled.run();
+            }
+        }
+    }
+}
