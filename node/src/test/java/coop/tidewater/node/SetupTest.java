@@ -1,0 +1,117 @@
+package coop.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each way of setting a node up wrongly gets an error that says what to put right. */
+class SetupTest {
+    private TestNetwork network;
+    private NodeFolder node;
+
+    @BeforeEach
+    void found(@TempDir Path folder) throws IOException {
+        network = new TestNetwork(folder, 4);
+        node = network.node(0);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+            id = 0      |                          | id is not set
+            id = 0      | id = zero                | line 1: id: zero is not a whole number from 0 to 65535
+            id = 0      | id                       | line 1: expected name = value
+            id = 0      | id = 1                   | belongs to node 0 of network
+            data = data | keys = other             | line 5: keys is set twice
+            ^api.*      | api = localhost          | api: localhost is not of the form host:port
+            ^api.*      | api = localhost:70000    | 70000 is not a whole number from 1 to 65535
+            \\z         | lisen = localhost:1      | line 8: there is no setting called lisen
+            \\z         | gossip = loud            | loud is not one of
+            \\z         | dial-from = somewhere    | dial-from:
+            ^genesis.*  | genesis = nowhere        | nowhere: there is no such file
+            ^genesis.*  | genesis = node.conf      | node.conf is not a genesis
+            ^keys.*     | keys = node.conf         | node-key is not set
+            ^data.*     | data = node.conf         | a file of that name is in the way
+            ^founding.* | founding-state = nowhere | nowhere
+            """)
+    void aBadConfiguration(String line, String replacement, String error) throws IOException {
+        String text = Files.readString(node.configFile());
+        Files.writeString(node.configFile(), text.replaceFirst("(?m)" + line, replacement == null ? "" : replacement));
+        assertRefused(error);
+    }
+
+    @Test
+    void aPortInUse() throws IOException {
+        NodeConfig config = NodeConfig.read(node.configFile());
+        for (Address address : List.of(config.api(), config.listen())) {
+            try (var _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+                assertRefused(address.toString(), "in use");
+            }
+        }
+        start().close();
+    }
+
+    @Test
+    void aFolderThatAnotherNodeHasLocked() throws IOException {
+        try (var _ = start()) {
+            assertRefused("another node is running");
+            network.start(0);
+            assertThat(network.awaitExit(0)).isEqualTo(1);
+            assertThat(network.outputOf(0)).contains("another node is running").doesNotContain("\tat ");
+        }
+    }
+
+    @Test
+    void aFolderOfAnotherNetwork() {
+        assertThatThrownBy(() -> DataFolder.open(node.data(), Hash.ZERO, 0))
+                .hasMessageContaining("belongs to node 0 of network " + network.genesis.hash());
+    }
+
+    @Test
+    void onlyAFoundedFolderOrOneWithAnOwnEventIsOriginal(@TempDir Path empty) throws IOException {
+        try (var data = DataFolder.open(empty, network.genesis.hash(), 0)) {
+            assertThat(data.isOriginal(false)).isFalse();
+        }
+        try (var data = DataFolder.open(node.data(), network.genesis.hash(), 0)) {
+            assertThat(data.isOriginal(false)).isTrue();
+            data.declareRestored();
+            assertThat(data.isOriginal(true)).isFalse();
+            data.ownEventIsDurable();
+            assertThat(data.isOriginal(true)).isTrue();
+            assertThat(data.isOriginal(false)).isFalse();
+        }
+    }
+
+    private Node start() {
+        return Node.start(NodeConfig.read(node.configFile()), false);
+    }
+
+    private void assertRefused(String... error) {
+        assertThatThrownBy(this::start).isInstanceOf(SetupException.class).hasMessageContainingAll(error);
+    }
+}

@@ -1,0 +1,136 @@
+package coop.tidewater.node;
+
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import coop.tidewater.node.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Real node processes on loopback, with two accounts: a payer and a payee. */
+final class TestNetwork implements AutoCloseable {
+    static final long PAYEE = 1;
+
+    private static final long PAYER = 0;
+    private static final int HEAP_MEGABYTES = 384;
+    private static final int RETRY_MILLIS = 100;
+
+    final Genesis genesis;
+
+    private final NetworkFolder folder;
+    private final SigningKey payer = SigningKey.generate();
+    private final Map<Integer, Process> processes = new HashMap<>();
+    private final Transport transport = new Transport(1);
+    private final List<NodeClient> clients = new ArrayList<>();
+    private long nextNumber;
+    private volatile boolean isClosed;
+
+    TestNetwork(Path path, int size) throws IOException {
+        folder = new NetworkFolder(path);
+        var keys = new ArrayList<NodeKeys>();
+        var seats = new ArrayList<Seat>();
+        for (int id = 0; id < size; id++) {
+            keys.add(NodeKeys.generate());
+            seats.add(keys.get(id).seat(id, SigningKey.generate().publicKey(), FreePorts.next()));
+        }
+        try (var founding = Founding.inFolder(folder.foundingState(), System.currentTimeMillis())) {
+            founding.addAccount(Account.member(payer.publicKey(), 1, 1_000_000_000));
+            founding.addAccount(Account.member(SigningKey.generate().publicKey(), 1, 0));
+            genesis = founding.finish("test", new Roster(0, seats), Genesis.Discipline.STANDARD);
+        }
+        var verifier = new Verifier(genesis.hash());
+        for (Seat seat : seats) {
+            Address api = FreePorts.next();
+            folder.found(genesis, seat.id(), keys.get(seat.id()), api, Address.parse(seat.address()), Map.of());
+            clients.add(transport.connect(api.resolve(), verifier));
+        }
+    }
+
+    NodeFolder node(int id) {
+        return folder.node(id);
+    }
+
+    String outputOf(int id) throws IOException {
+        return Files.readString(node(id).outputFile());
+    }
+
+    String metricsOf(int id) throws IOException {
+        var page = URI.create("http://" + NodeConfig.read(node(id).configFile()).api() + "/metrics");
+        try (var in = page.toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    void start(int... ids) throws IOException {
+        for (int id : ids) {
+            processes.put(id, node(id).start(HEAP_MEGABYTES, 2));
+        }
+    }
+
+    int awaitExit(int id) {
+        return processes.remove(id).onExit().join().exitValue();
+    }
+
+    /** With SIGKILL, all at once. */
+    void kill(int... ids) {
+        for (int id : ids) {
+            processes.get(id).destroyForcibly();
+        }
+        for (int id : ids) {
+            awaitExit(id);
+        }
+    }
+
+    synchronized Action nextPayment() {
+        return Action.sign(genesis.hash(), PAYER, payer, ++nextNumber, new Operation.Transfer(PAYEE, 1));
+    }
+
+    /** Asks one node again and again until it answers. An answer that does not verify, or a final no, is a failure. */
+    <T> CompletableFuture<T> insist(int id, Function<NodeClient, CompletableFuture<T>> request) {
+        return request.apply(clients.get(id))
+                .exceptionallyComposeAsync(
+                        failure -> mayPass(failure) && !isClosed
+                                ? insist(id, request)
+                                : CompletableFuture.failedFuture(failure),
+                        CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private static boolean mayPass(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof LedgerException problem
+                && problem.code() != Problem.Code.FORGED
+                && problem.code().isPassing();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        kill(processes.keySet().stream().mapToInt(Integer::intValue).toArray());
+        transport.close();
+    }
+}
