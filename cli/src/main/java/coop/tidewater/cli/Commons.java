@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             UpCommand.class,
+            NodeCommand.class,
             ConnectCommand.class,
             StatusCommand.class,
             KeyCommands.class,

@@ -23,11 +23,20 @@ record Metrics(PrometheusRegistry registry) {
         watchProcess();
         watchLinks(parts.mesh().traffic());
         watchReplica(parts.loop(), tally);
-        gauge("commons_halted", "1 if the node has halted", () -> parts.threads().isStopped() ? 1 : 0);
+        gauge(
+                "commons_halted",
+                "1 if the node has halted",
+                () -> parts.threads().isStopped() ? 1 : 0);
         gauge("commons_log_backlog_bytes", "Events not yet in the log", parts.log()::backlogBytes);
         gauge("commons_events_unapplied", "Events with payload not yet applied", parts.signatures()::eventsHeld);
-        gauge("commons_position", "The newest certified position", () -> ledger.certified().header().position());
-        gauge("commons_durable_height", "The newest block on disk", () -> ledger.durable().header().height());
+        gauge(
+                "commons_position",
+                "The newest certified position",
+                () -> ledger.certified().header().position());
+        gauge(
+                "commons_durable_height",
+                "The newest block on disk",
+                () -> ledger.durable().header().height());
     }
 
     private void watchReplica(ReplicaLoop loop, Tally tally) {
@@ -72,7 +81,12 @@ record Metrics(PrometheusRegistry registry) {
     }
 
     private static double cpuSeconds() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis()
+                / 1e3;
     }
 
     private static double garbageCollectionSeconds() {
@@ -93,7 +107,10 @@ record Metrics(PrometheusRegistry registry) {
     }
 
     private void progress(ReplicaLoop loop, String name, String help, ToLongFunction<Progress> figure) {
-        gauge(name, help, () -> loop.progress().map(figure::applyAsLong).orElse(0L).doubleValue());
+        gauge(
+                name,
+                help,
+                () -> loop.progress().map(figure::applyAsLong).orElse(0L).doubleValue());
     }
 
     private void gauge(String name, String help, DoubleSupplier value) {

@@ -86,7 +86,8 @@ public final class Node implements AutoCloseable {
         keep(threads);
 
         var registry = new PrometheusRegistry();
-        Executor checkers = threads.pool("signatures", Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+        Executor checkers =
+                threads.pool("signatures", Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
         ApiServer api = keep(ApiServer.start(config.api().resolve(), ledger, host, checkers, registry));
 
@@ -103,7 +104,8 @@ public final class Node implements AutoCloseable {
         threads.onHalt(reason -> halted(reason, mesh, data));
 
         long seed = new SecureRandom().nextLong();
-        var start = new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
+        var start =
+                new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
         announce(genesis, start, keys);
         var replica = new Replica(start, settings(), notary, clock, effects);
         new Metrics(registry).watch(effects, replica.tally(), ledger);
@@ -114,23 +116,27 @@ public final class Node implements AutoCloseable {
     private Settings settings() {
         long uplink = config.uplinkBytesPerSecond();
         Settings standard = Settings.standard(uplink);
-        IntFunction<Pace> pace =
-                switch (config.gossip()) {
-                    case STANDARD -> standard.pace();
-                    case PAPER -> size -> Pace.paper(size, uplink);
-                    case WIDE -> size -> Pace.wide(size, uplink);
-                };
+        IntFunction<Pace> pace = switch (config.gossip()) {
+            case STANDARD -> standard.pace();
+            case PAPER -> size -> Pace.paper(size, uplink);
+            case WIDE -> size -> Pace.wide(size, uplink);
+        };
         return new Settings(standard.rules(), pace, standard.memo());
     }
 
     private void announce(Genesis genesis, Start start, NodeKeys keys) {
         LOG.log(INFO, "node " + config.id() + " of " + genesis);
         LOG.log(INFO, "clients on " + config.api() + ", peers on " + config.listen());
-        LOG.log(INFO, "at block " + start.certified().height() + ", with " + start.logged().size() + " logged events");
+        LOG.log(
+                INFO,
+                "at block " + start.certified().height() + ", with "
+                        + start.logged().size() + " logged events");
         int creator = start.roster().creatorOf(config.id());
         if (creator < 0 || !keys.holds(start.roster().seat(creator))) {
-            LOG.log(INFO, "the keys in " + config.keyFile() + " are not those of seat " + config.id() + " in epoch "
-                    + start.roster().epoch() + "; unless they have been admitted since, no peer will answer");
+            LOG.log(
+                    INFO,
+                    "the keys in " + config.keyFile() + " are not those of seat " + config.id() + " in epoch "
+                            + start.roster().epoch() + "; unless they have been admitted since, no peer will answer");
         }
         if (!SigningKey.isAccelerated()) {
             LOG.log(WARNING, "Corretto's native library did not load, so signatures will cost twice as much");

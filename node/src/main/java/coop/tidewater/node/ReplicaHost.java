@@ -17,8 +17,9 @@ record ReplicaHost(int id, ReplicaLoop loop, Threads threads) implements Host {
     public NodeStatus status() {
         Optional<String> halt = threads.haltReason();
         Optional<Progress> progress = loop.progress();
-        Optional<String> waitingFor =
-                progress.isEmpty() ? Optional.of("its event log") : progress.get().waitingFor();
+        Optional<String> waitingFor = progress.isEmpty()
+                ? Optional.of("its event log")
+                : progress.get().waitingFor();
         return new NodeStatus(
                 id,
                 halt.isPresent() ? Phase.HALTED : loop.phase(),

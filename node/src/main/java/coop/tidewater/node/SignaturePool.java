@@ -82,8 +82,8 @@ final class SignaturePool {
 
     /** Finds the items that are well-signed actions. */
     void screen(List<Item> items, Consumer<List<Item>> wellSigned) {
-        threads.execute(
-                () -> wellSigned.accept(items.stream().filter(this::isWellSigned).toList()));
+        threads.execute(() ->
+                wellSigned.accept(items.stream().filter(this::isWellSigned).toList()));
     }
 
     private boolean isWellSigned(Item item) {

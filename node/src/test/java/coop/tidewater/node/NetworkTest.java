@@ -103,7 +103,8 @@ class NetworkTest {
     void nodesKilledAtRandomMomentsNeverForkThemselves() throws Exception {
         var random = new Random(1);
         for (int i = 0; i < 12; i++) {
-            int[] victims = random.ints(1 + random.nextInt(4), 0, ALL.length).distinct().toArray();
+            int[] victims =
+                    random.ints(1 + random.nextInt(4), 0, ALL.length).distinct().toArray();
             network.kill(victims);
             network.start(victims);
             Thread.sleep(random.nextInt(4_000));

@@ -70,7 +70,10 @@ final class Payer {
     void stopAndCheck() throws InterruptedException {
         thread.interrupt();
         thread.join();
-        List<Inclusion> given = payments.stream().map(CompletableFuture::join).map(Receipt::inclusion).toList();
+        List<Inclusion> given = payments.stream()
+                .map(CompletableFuture::join)
+                .map(Receipt::inclusion)
+                .toList();
         long count = given.size();
         assertThat(given.stream().map(Inclusion::position).sorted().toList())
                 .isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
@@ -91,6 +94,7 @@ final class Payer {
         List<CompletableFuture<Receipt>> again = given.stream()
                 .map(inclusion -> network.insist(id, node -> node.receipt(inclusion.actionId())))
                 .toList();
-        assertThat(again.stream().map(receipt -> receipt.join().inclusion()).toList()).isEqualTo(given);
+        assertThat(again.stream().map(receipt -> receipt.join().inclusion()).toList())
+                .isEqualTo(given);
     }
 }

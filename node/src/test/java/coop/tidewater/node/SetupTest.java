@@ -39,10 +39,7 @@ class SetupTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock =
-                    """
+    @CsvSource(delimiter = '|', textBlock = """
             id = 0      |                          | id is not set
             id = 0      | id = zero                | line 1: id: zero is not a whole number from 0 to 65535
             id = 0      | id                       | line 1: expected name = value

@@ -64,9 +64,7 @@ final class Link extends ByteToMessageDecoder {
     static byte[] frame(Consumer<Encoder> content) {
         var out = new Encoder(512).raw(new byte[Integer.BYTES]);
         content.accept(out);
-        return ByteBuffer.wrap(out.toBytes())
-                .putInt(out.size() - Integer.BYTES)
-                .array();
+        return ByteBuffer.wrap(out.toBytes()).putInt(out.size() - Integer.BYTES).array();
     }
 
     /** The peer's id, or -1 until it has said hello. */
@@ -177,8 +175,8 @@ final class Link extends ByteToMessageDecoder {
             case SslHandshakeCompletionEvent handshake when handshake.isSuccess() -> sayHello();
             case SslHandshakeCompletionEvent handshake -> close(handshake.cause());
             case IdleStateEvent idle when idle.state() == IdleState.WRITER_IDLE -> sendHeartbeat();
-            case IdleStateEvent _ when channel.config().isAutoRead() ->
-                close(new IOException("it was silent for " + SILENCE_MILLIS + " ms"));
+            case IdleStateEvent _
+            when channel.config().isAutoRead() -> close(new IOException("it was silent for " + SILENCE_MILLIS + " ms"));
             default -> super.userEventTriggered(context, event);
         }
     }

@@ -38,7 +38,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,7 +141,9 @@ public final class Mesh implements AutoCloseable {
         }
         if (!bound.isSuccess()) {
             throw new SetupException(
-                    "cannot listen for peers on " + config.listen() + ": " + bound.cause().getMessage(), bound.cause());
+                    "cannot listen for peers on " + config.listen() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
         }
     }
 

@@ -80,8 +80,8 @@ final class PinnedTls {
 
     private static KeyManager[] keyManagers(SigningKey own)
             throws GeneralSecurityException, OperatorCreationException, IOException {
-        PrivateKey secret =
-                KeyFactory.getInstance("Ed25519").generatePrivate(new PKCS8EncodedKeySpec(KeyFormats.pkcs8(own.seed())));
+        PrivateKey secret = KeyFactory.getInstance("Ed25519")
+                .generatePrivate(new PKCS8EncodedKeySpec(KeyFormats.pkcs8(own.seed())));
         var name = new X500Name("CN=commons node");
         var envelope = new X509v3CertificateBuilder(
                         name,
@@ -97,8 +97,9 @@ final class PinnedTls {
         var noPassword = new char[0];
         var store = KeyStore.getInstance("JKS");
         store.load(null, noPassword);
-        store.setKeyEntry(
-                "node", secret, noPassword, new Certificate[] {new JcaX509CertificateConverter().getCertificate(envelope)});
+        store.setKeyEntry("node", secret, noPassword, new Certificate[] {
+            new JcaX509CertificateConverter().getCertificate(envelope)
+        });
         var factory = KeyManagerFactory.getInstance("SunX509");
         factory.init(store, noPassword);
         return factory.getKeyManagers();
@@ -124,12 +125,14 @@ final class PinnedTls {
         }
 
         @Override
-        public void checkClientTrusted(X509Certificate[] chain, String kind, Socket socket) throws CertificateException {
+        public void checkClientTrusted(X509Certificate[] chain, String kind, Socket socket)
+                throws CertificateException {
             check(chain);
         }
 
         @Override
-        public void checkClientTrusted(X509Certificate[] chain, String kind, SSLEngine engine) throws CertificateException {
+        public void checkClientTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+                throws CertificateException {
             check(chain);
         }
 
@@ -139,12 +142,14 @@ final class PinnedTls {
         }
 
         @Override
-        public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket) throws CertificateException {
+        public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket)
+                throws CertificateException {
             check(chain);
         }
 
         @Override
-        public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine) throws CertificateException {
+        public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+                throws CertificateException {
             check(chain);
         }
 

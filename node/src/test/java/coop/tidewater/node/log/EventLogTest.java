@@ -141,7 +141,8 @@ class EventLogTest {
             for (int creator = 0; creator < creators; creator++) {
                 var payload = Payload.of(List.of(new Item(randomBytes(30))));
                 var signature = Signature.of(randomBytes(Signature.BYTES));
-                events.add(Event.create(Hash.ZERO, 0, new Slot(creator, round, 0), parents, 7, payload, _ -> signature));
+                events.add(
+                        Event.create(Hash.ZERO, 0, new Slot(creator, round, 0), parents, 7, payload, _ -> signature));
             }
         }
         return events;
