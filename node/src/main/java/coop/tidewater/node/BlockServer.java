@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,7 @@ final class BlockServer {
         int peer = waiting.keySet().stream()
                 .min(Comparator.comparingLong(id -> servedBytes.getOrDefault(id, 0L)))
                 .orElseThrow();
-        Message.Fetch request = waiting.remove(peer);
+        Message.Fetch request = Objects.requireNonNull(waiting.remove(peer));
         List<Block> blocks = ledger.blocks(request.fromHeight(), Message.Blocks.TARGET_BYTES).stream()
                 .limit(Message.Blocks.MAX_BLOCKS)
                 .map(block -> block.header().height() < request.bodiesFromHeight()

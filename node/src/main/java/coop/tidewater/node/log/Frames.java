@@ -88,7 +88,7 @@ final class Frames {
         int length = file.getInt(offset);
         int start = offset + FRAME_HEAD_BYTES;
         return length <= file.limit() - start
-                && file.getInt(offset + Integer.BYTES) == checksum(file.array(), start, length);
+                && file.getInt(offset + Integer.BYTES) == checksum(file.array(), file.arrayOffset() + start, length);
     }
 
     private static ByteBuffer expectedHeader(ByteBuffer file) {
