@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.lab.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            SimCommand.class,
             UpCommand.class,
             NodeCommand.class,
             ConnectCommand.class,

@@ -1,0 +1,86 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The checks at the end of a run: what clients were told, against the final order and state. */
+final class Audit {
+    private static final int BLOCKS_AT_ONCE_BYTES = 8 << 20;
+
+    private record SignerNumber(long signer, long number) {}
+
+    private final World world;
+    private final Referee referee;
+    private final Books books;
+    private final List<Hash> order = new ArrayList<>();
+
+    private Audit(World world, Books books) {
+        this.world = world;
+        this.referee = world.referee();
+        this.books = books;
+    }
+
+    /** The referee has seen that all nodes' blocks are the same, so one node's will do. */
+    static void of(World world) {
+        var audit = new Audit(world, world.honestMachines().getFirst().books());
+        audit.readOrder();
+        world.crowds().forEach(audit::checkAnswers);
+        audit.countCredits();
+    }
+
+    private void readOrder() {
+        var used = new HashSet<SignerNumber>();
+        for (long height = 1; height <= books.certified().height(); ) {
+            for (Block block : books.blocks(height, BLOCKS_AT_ONCE_BYTES)) {
+                height++;
+                for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
+                    Action action = entry.action();
+                    order.add(action.id());
+                    if (!used.add(new SignerNumber(action.signer(), action.number()))
+                            || !CheapNotary.verifies(action)) {
+                        referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
+                    }
+                }
+            }
+        }
+    }
+
+    private void checkAnswers(Crowd crowd) {
+        for (Errand errand : crowd.receipted()) {
+            if (errand.position > order.size()
+                    || !order.get((int) errand.position - 1).equals(errand.action.id())) {
+                referee.broken(Promise.P1, errand.action + " is not at " + errand.position + ", as its receipt says");
+            }
+        }
+        for (Errand errand : crowd.closed()) {
+            if (errand.position > 0) {
+                referee.broken(Promise.P1, errand.action + " has a receipt, and was also said to be void");
+            }
+        }
+    }
+
+    private void countCredits() {
+        if (!world.plan().isRealistic()) {
+            return;
+        }
+        int people = world.plan().population().people();
+        long credits = LongStream.range(0, people)
+                .map(person -> books.read(person)
+                        .flatMap(answer -> answer.open(new Query.OfAccount(person)))
+                        .orElseThrow()
+                        .balance())
+                .sum();
+        if (credits != people * Foundation.CREDITS_EACH) {
+            referee.broken(Promise.CREDITS_CONSERVED, people + " accounts hold " + credits + " credits");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.node.core.Notary;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/**
+ * Signatures of the true size that cost nothing. They tell keys and messages apart, and shares add up as BLS's do, but
+ * anyone could forge them: a simulated liar must simply not.
+ */
+record CheapNotary(Seat seat) implements Notary {
+    static Seat seatOf(int node) {
+        var blockKey = BlsPublicKey.of(
+                ByteBuffer.allocate(BlsPublicKey.BYTES).putInt(node).array());
+        return new Seat(node, keyOf(-1L - node), blockKey, keyOf(Long.MIN_VALUE + node), "node" + node + ":1");
+    }
+
+    static PublicKey keyOf(long account) {
+        return PublicKey.of(Hash.of(new Encoder().fixed64(account)).bytes());
+    }
+
+    static Action sign(Hash network, long signer, long number, Operation operation) {
+        return Action.create(
+                network,
+                signer,
+                keyOf(signer),
+                number,
+                Action.NO_EXPIRY,
+                operation,
+                _ -> signature(tag(signer, number)));
+    }
+
+    static boolean verifies(Action action) {
+        return ByteBuffer.wrap(action.bytes()).getLong(action.bytes().length - Signature.BYTES)
+                == tag(action.signer(), action.number());
+    }
+
+    @Override
+    public boolean holds(Seat other) {
+        return seat.equals(other);
+    }
+
+    @Override
+    public Signature signEvent(Hash event) {
+        return signature(tag(seat, event));
+    }
+
+    @Override
+    public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
+        return ByteBuffer.wrap(signature.bytes()).getLong() == tag(creator, event);
+    }
+
+    @Override
+    public BlsSignature signBlock(Hash block) {
+        return share(tag(seat, block));
+    }
+
+    @Override
+    public Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
+        return Optional.of(share(shares.stream().mapToLong(CheapNotary::tagOf).sum()));
+    }
+
+    @Override
+    public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
+        return tagOf(aggregate)
+                == signers.stream().mapToLong(signer -> tag(signer, block)).sum();
+    }
+
+    private static long tag(Seat signer, Hash message) {
+        return tag(signer.nodeKey().hashCode(), message.first());
+    }
+
+    private static long tag(long signer, long message) {
+        return new SplittableRandom(new SplittableRandom(signer).nextLong() ^ message).nextLong();
+    }
+
+    private static long tagOf(BlsSignature share) {
+        return ByteBuffer.wrap(share.bytes()).getLong();
+    }
+
+    private static Signature signature(long tag) {
+        return Signature.of(ByteBuffer.allocate(Signature.BYTES).putLong(tag).array());
+    }
+
+    private static BlsSignature share(long tag) {
+        return BlsSignature.of(
+                ByteBuffer.allocate(BlsSignature.BYTES).putLong(tag).array());
+    }
+}

@@ -1,0 +1,123 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.net.Port;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.node.core.Progress;
+import coop.tidewater.node.core.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What an onlooker notes down during a run. */
+final class Chronicle {
+    /**
+     * The network at the end of a second of the run.
+     *
+     * @param round the highest signed
+     * @param lowestHeight and {@code highestHeight} span the certified blocks of the nodes that are running
+     * @param eventsHeld by the honest node that holds most, those that wait for parents included
+     * @param receipts in all so far
+     */
+    record Second(
+            int second, long round, long lowestHeight, long highestHeight, int eventsHeld, long receipts, long open) {}
+
+    /** Running totals, at one moment. Lists are by node. */
+    record Meters(
+            long round,
+            long eventsCreated,
+            long actionBytes,
+            List<Long> bytesOut,
+            List<Long> bytesIn,
+            List<Map<String, Long>> messageBytesIn) {
+        static Meters of(World world) {
+            List<Port> ports = world.machines().stream().map(Machine::port).toList();
+            return new Meters(
+                    world.highestRound(),
+                    world.machines().stream()
+                            .mapToLong(machine -> machine.counts().of(Tally.Mark.EVENTS_CREATED))
+                            .sum(),
+                    world.crowds().stream().mapToLong(Crowd::actionBytes).sum(),
+                    ports.stream().map(port -> port.uplink().bytes()).toList(),
+                    ports.stream().map(port -> port.downlink().bytes()).toList(),
+                    ports.stream().map(Port::messageBytesIn).toList());
+        }
+    }
+
+    private final World world;
+    private final Consumer<Second> onlooker;
+    private final List<Second> seconds = new ArrayList<>();
+    private final List<Meters> aroundPeak = new ArrayList<>();
+    private int maxEventsHeld;
+    private long eventsHeldInAll;
+    private long lastGrowthMicros;
+    private long receiptsWhenHealed;
+    private long receiptsResumedMicros = Micros.NEVER;
+
+    Chronicle(World world, Consumer<Second> onlooker) {
+        this.world = world;
+        this.onlooker = onlooker;
+    }
+
+    void peakBegins() {
+        aroundPeak.add(Meters.of(world));
+    }
+
+    void peakEnds() {
+        aroundPeak.add(Meters.of(world));
+    }
+
+    void look(long nowMicros) {
+        List<Progress> nodes = world.honestMachines().stream()
+                .flatMap(machine -> machine.progress().stream())
+                .toList();
+        var held = nodes.stream()
+                .mapToInt(node -> node.eventsHeld() + node.eventsWaiting())
+                .summaryStatistics();
+        long receipts = world.crowds().stream()
+                .mapToLong(crowd -> crowd.receipted().size())
+                .sum();
+        maxEventsHeld = Math.max(maxEventsHeld, held.getMax());
+        if (nowMicros <= world.plan().healedMicros()) {
+            lastGrowthMicros = held.getSum() > eventsHeldInAll ? nowMicros : lastGrowthMicros;
+            eventsHeldInAll = held.getSum();
+            receiptsWhenHealed = receipts;
+        } else if (receipts > receiptsWhenHealed) {
+            receiptsResumedMicros = Math.min(receiptsResumedMicros, nowMicros);
+        }
+        if (nowMicros % Micros.PER_SECOND == 0) {
+            seconds.add(new Second(
+                    seconds.size(),
+                    world.highestRound(),
+                    nodes.stream().mapToLong(Progress::certifiedHeight).min().orElse(0),
+                    nodes.stream().mapToLong(Progress::certifiedHeight).max().orElse(0),
+                    Math.max(0, held.getMax()),
+                    receipts,
+                    world.crowds().stream().mapToLong(Crowd::errandsOpen).sum()));
+            onlooker.accept(seconds.getLast());
+        }
+    }
+
+    List<Second> seconds() {
+        return seconds;
+    }
+
+    /** Before and after the phase with the highest rate, unless the run ended sooner. */
+    List<Meters> aroundPeak() {
+        return aroundPeak;
+    }
+
+    int maxEventsHeld() {
+        return maxEventsHeld;
+    }
+
+    /** The last time before the healing that the nodes together came to hold more events. */
+    long lastGrowthMicros() {
+        return lastGrowthMicros;
+    }
+
+    /** When the first receipt after the healing had come. */
+    long receiptsResumedMicros() {
+        return receiptsResumedMicros;
+    }
+}

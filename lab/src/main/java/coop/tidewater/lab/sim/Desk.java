@@ -1,0 +1,63 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.store.Fate;
+import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Submission;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Where a node's clients wait. It does for the replica what the HTTP API does. */
+final class Desk {
+    private final World world;
+    private final Machine machine;
+    private final Replica replica;
+    private final Set<Errand> waiting = new LinkedHashSet<>();
+
+    Desk(World world, Machine machine, Replica replica) {
+        this.world = world;
+        this.machine = machine;
+        this.replica = replica;
+    }
+
+    /** A refusal is not sent back, since it would not shorten the client's wait. */
+    void submit(Errand errand) {
+        if (!answers(errand) && replica.submit(errand.item) == Submission.TAKEN) {
+            waiting.add(errand);
+        }
+    }
+
+    /** A block has been certified. */
+    void review() {
+        waiting.removeIf(errand -> {
+            boolean isAnswered = answers(errand);
+            if (isAnswered) {
+                replica.settle(errand.item);
+            }
+            return isAnswered;
+        });
+    }
+
+    private boolean answers(Errand errand) {
+        Fate fate = machine.books().fate(errand.action);
+        if (fate instanceof Fate.Open) {
+            return false;
+        }
+        reply(errand, () -> errand.crowd.answered(errand, fate));
+        return true;
+    }
+
+    /** Reads the account that a receipted action has changed. */
+    void confirm(Errand errand) {
+        if (replica.progress().isCurrent()) {
+            machine.books()
+                    .read(errand.action.signer())
+                    .ifPresent(answer -> reply(errand, () -> world.referee().confirmed(errand, answer)));
+        }
+    }
+
+    private void reply(Errand errand, Runnable arrival) {
+        long tripMicros = world.plan().topology().oneWayMicros(machine.id(), errand.homeNode);
+        machine.agenda().post(errand.crowd.agenda(), machine.agenda().nowMicros() + tripMicros, Task.of(arrival));
+    }
+}

@@ -1,0 +1,122 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The figures of one run of a scenario. Rates and bytes are over the phase with the highest rate. */
+record Details(World world, Chronicle chronicle, Waits waits) {
+    ObjectNode toJson() {
+        Plan plan = world.plan();
+        ObjectNode json = Json.object();
+        ArrayNode phases = json.putArray("phases");
+        for (int phase = 0; phase < plan.workload().phases().size(); phase++) {
+            Spread spread = Waits.of(waits.byPhase, phase);
+            double seconds = plan.workload().phases().get(phase).seconds();
+            phases.addObject()
+                    .put("seconds", seconds)
+                    .put("offered_per_s", Math.round(spread.offered() / seconds))
+                    .put("receipted_per_s", Math.round(spread.receipted() / seconds))
+                    .set("wait_ms", Json.of(spread));
+        }
+        json.put(
+                "worst_coop_p99_ms",
+                waits.byCoop.values().stream()
+                        .mapToDouble(coop -> coop.millisAt(99))
+                        .max()
+                        .orElse(0));
+        if (chronicle.aroundPeak().size() == 2) {
+            addPeak(
+                    json,
+                    chronicle.aroundPeak().getFirst(),
+                    chronicle.aroundPeak().getLast());
+        }
+        if (!plan.spells().isEmpty()) {
+            long faultMicros = plan.spells().getFirst().fromMicros();
+            json.put(
+                    "events_held_last_grew_s_after_fault",
+                    Micros.toSeconds(chronicle.lastGrowthMicros() - faultMicros));
+            json.put(
+                    "first_receipt_s_after_healing",
+                    Micros.toSeconds(chronicle.receiptsResumedMicros() - plan.healedMicros()));
+        }
+        addTimeline(json.putArray("timeline"));
+        return json;
+    }
+
+    private void addPeak(ObjectNode json, Chronicle.Meters before, Chronicle.Meters after) {
+        Plan plan = world.plan();
+        int peak = plan.workload().peakPhase();
+        double seconds = plan.workload().phases().get(peak).seconds();
+        double megabitsPerByte = Byte.SIZE / 1e6 / seconds;
+        double actionBytes = after.actionBytes() - before.actionBytes();
+        List<Integer> healthy = IntStream.range(0, plan.nodes())
+                .filter(node -> !plan.isUnderFault(node, plan.phaseMicros(peak)))
+                .boxed()
+                .toList();
+        ToDoubleFunction<Integer> bytesOut =
+                node -> after.bytesOut().get(node) - before.bytesOut().get(node);
+        ToDoubleFunction<Integer> bytesIn =
+                node -> after.bytesIn().get(node) - before.bytesIn().get(node);
+        json.put("events_per_s", Math.round((after.eventsCreated() - before.eventsCreated()) / seconds));
+        json.put("rounds_per_s", Json.rounded((after.round() - before.round()) / seconds));
+        json.put("actions_mbit", Json.rounded(actionBytes * megabitsPerByte));
+        json.set(
+                "node_mbit_out",
+                Json.medianAndMax(healthy.stream().mapToDouble(bytesOut).map(bytes -> bytes * megabitsPerByte)));
+        json.set(
+                "node_mbit_in",
+                Json.medianAndMax(healthy.stream().mapToDouble(bytesIn).map(bytes -> bytes * megabitsPerByte)));
+        json.set(
+                "wire_bytes_in_per_action_byte",
+                Json.medianAndMax(healthy.stream().mapToDouble(bytesIn).map(bytes -> bytes / actionBytes)));
+        ToDoubleFunction<Integer> messageBytesIn =
+                node -> sum(after.messageBytesIn().get(node))
+                        - sum(before.messageBytesIn().get(node));
+        json.set(
+                "message_bytes_in_per_action_byte",
+                Json.medianAndMax(healthy.stream().mapToDouble(messageBytesIn).map(bytes -> bytes / actionBytes)));
+        var byKind = new Counts();
+        for (int node : healthy) {
+            after.messageBytesIn().get(node).forEach(byKind::add);
+            before.messageBytesIn().get(node).forEach((kind, bytes) -> byKind.add(kind, -bytes));
+        }
+        ObjectNode kinds = json.putObject("mean_message_mbit_in");
+        byKind.byName()
+                .forEach((kind, bytes) -> kinds.put(kind, Json.rounded(bytes * megabitsPerByte / healthy.size())));
+        json.set("longest_uplink_queue_ms", Json.medianAndMax(healthy.stream().mapToDouble(this::longestQueueMillis)));
+        json.putObject("watched_node")
+                .put("node", plan.watchedNode())
+                .put("share_of_actions", Json.rounded((double) waits.watchedEntry.offered() / waits.all.offered()))
+                .put("mbit_out", Json.rounded(bytesOut.applyAsDouble(plan.watchedNode()) * megabitsPerByte))
+                .put("longest_uplink_queue_ms", longestQueueMillis(plan.watchedNode()))
+                .set("wait_ms", Json.of(waits.watchedEntry));
+    }
+
+    private static long sum(Map<String, Long> bytesByKind) {
+        return bytesByKind.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private double longestQueueMillis(int node) {
+        return (double) world.machines().get(node).port().uplink().longestQueueMicros() / Micros.PER_MILLI;
+    }
+
+    private void addTimeline(ArrayNode timeline) {
+        for (Chronicle.Second second : chronicle.seconds()) {
+            timeline.addObject()
+                    .put("second", second.second())
+                    .put("round", second.round())
+                    .put("lowest_height", second.lowestHeight())
+                    .put("highest_height", second.highestHeight())
+                    .put("events_held", second.eventsHeld())
+                    .put("receipts", second.receipts())
+                    .put(
+                            "p99_ms_of_those_due",
+                            Waits.of(waits.bySecond, second.second()).millisAt(99));
+        }
+    }
+}

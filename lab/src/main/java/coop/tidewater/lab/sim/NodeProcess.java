@@ -1,0 +1,254 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.sim.net.Port;
+import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.node.core.Effects;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Start;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One life of a node, from start to kill: the real {@link Replica}, with a schedule in place of sockets and threads. */
+final class NodeProcess implements Effects, Port.Listener {
+    /** Inputs that come this close together are one run, after which the replica ticks. */
+    private static final long RUN_MICROS = 500;
+
+    private static final long TEND_MICROS = Micros.ofMillis(100);
+
+    private final World world;
+    private final Machine machine;
+    private final Agenda agenda;
+    private final Costs costs;
+    private final Books books;
+    private final Scribe scribe;
+    private final Replica replica;
+    private final Desk desk;
+    private final Middleman.Channel toLinks;
+    private final Middleman.Channel toReplica;
+
+    private Roster roster;
+    private boolean isAlive = true;
+    private boolean isTickSet;
+    private long timerMicros = Micros.NEVER;
+    private long applierFreeMicros;
+
+    NodeProcess(World world, Machine machine) {
+        this.world = world;
+        this.machine = machine;
+        this.agenda = machine.agenda();
+        this.costs = world.plan().costs();
+        this.books = machine.books();
+        Books.Head head = books.open();
+        roster = head.nextRoster();
+        toLinks = machine.port()::send;
+        scribe = new Scribe(machine, costs, this::later, this::synced);
+        var start = new Start(
+                world.genesis().hash(),
+                machine.id(),
+                head.header(),
+                roster,
+                scribe.open(),
+                true,
+                machine.random().nextLong());
+        replica =
+                new Replica(start, world.settings(), new CheapNotary(CheapNotary.seatOf(machine.id())), machine, this);
+        toReplica = replica::receive;
+        desk = new Desk(world, machine, replica);
+        later(machine.random().nextLong(TEND_MICROS), this::tendLinks);
+        tickSoon();
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    void kill() {
+        isAlive = false;
+        scribe.interrupt();
+    }
+
+    void serve(Consumer<Desk> request) {
+        request.accept(desk);
+        tickSoon();
+    }
+
+    private void later(long delayMicros, Runnable work) {
+        agenda.at(agenda.nowMicros() + delayMicros, () -> {
+            if (isAlive) {
+                work.run();
+            }
+        });
+    }
+
+    private void tendLinks() {
+        machine.port().tend();
+        later(TEND_MICROS, this::tendLinks);
+    }
+
+    private void tickSoon() {
+        if (!isTickSet) {
+            isTickSet = true;
+            later(RUN_MICROS, () -> {
+                isTickSet = false;
+                tick();
+            });
+        }
+    }
+
+    private void tick() {
+        long dueMicros = Math.max(replica.tick(), machine.nowMillis() + 1) * Micros.PER_MILLI;
+        if (dueMicros < timerMicros) {
+            timerMicros = dueMicros;
+            later(dueMicros - agenda.nowMicros(), () -> {
+                if (timerMicros == dueMicros) {
+                    timerMicros = Micros.NEVER;
+                    tick();
+                }
+            });
+        }
+    }
+
+    /** Queues work for the one thread that writes the ledger. */
+    private void onApplier(long micros, Runnable work) {
+        applierFreeMicros = Math.max(applierFreeMicros, agenda.nowMicros()) + micros;
+        later(applierFreeMicros - agenda.nowMicros(), work);
+    }
+
+    @Override
+    public void connected(int peer) {
+        replica.connected(peer);
+        tickSoon();
+    }
+
+    @Override
+    public void disconnected(int peer) {
+        replica.disconnected(peer);
+        tickSoon();
+    }
+
+    @Override
+    public void received(int peer, Message message) {
+        machine.middleman().incoming(peer, message, toReplica);
+        tickSoon();
+    }
+
+    private void synced(long mark) {
+        replica.synced(mark);
+        tickSoon();
+    }
+
+    @Override
+    public void send(int peer, Message message) {
+        machine.conduct().sends(message, roster);
+        machine.middleman().outgoing(peer, message, toLinks);
+    }
+
+    @Override
+    public void broadcast(int[] peers, Message message) {
+        machine.conduct().sends(message, roster);
+        for (int peer : peers) {
+            machine.middleman().outgoing(peer, message, toLinks);
+        }
+    }
+
+    @Override
+    public void serve(int peer, Message.Fetch request) {
+        onApplier(0, () -> {
+            List<Block> blocks = books.blocks(request.fromHeight(), Message.Blocks.TARGET_BYTES).stream()
+                    .limit(Message.Blocks.MAX_BLOCKS)
+                    .map(block -> block.header().height() < request.bodiesFromHeight()
+                            ? new Block(block.certified(), new byte[0])
+                            : block)
+                    .toList();
+            send(peer, new Message.Blocks(blocks));
+        });
+    }
+
+    @Override
+    public void log(Event event) {
+        scribe.append(event, event.creator() == roster.creatorOf(machine.id()));
+    }
+
+    @Override
+    public void sync(long mark) {
+        scribe.sync(mark);
+    }
+
+    /** Checking overlaps with the rounds that ordering takes, so it adds no time. */
+    @Override
+    public void check(Event event, Roster creators) {}
+
+    @Override
+    public void screen(Message.Parcel parcel) {
+        later(costs.screenMicros(parcel.items().size()), () -> {
+            List<Item> wellSigned = parcel.items().stream()
+                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapNotary::verifies)
+                            instanceof CheckedItem.Signed)
+                    .toList();
+            replica.screened(parcel, wellSigned);
+            tickSoon();
+        });
+    }
+
+    @Override
+    public void apply(Roster orderers, OrderedRound round) {
+        long decidingEvents = machine.conduct().eventsLogged();
+        long items = round.events().stream()
+                .mapToLong(event -> event.payload().count())
+                .sum();
+        onApplier(
+                costs.applyMicros(items),
+                () -> books.apply(orderers, round).ifPresent(head -> {
+                    machine.conduct().decided(head.header().height(), decidingEvents);
+                    applied(head);
+                }));
+    }
+
+    @Override
+    public void replay(Block block) {
+        onApplier(costs.applyMicros(block.header().actionCount()), () -> applied(books.replay(block)));
+    }
+
+    private void applied(Books.Head head) {
+        world.referee().applied(machine.id(), head.header());
+        replica.applied(head.header(), head.nextRoster());
+        tickSoon();
+    }
+
+    @Override
+    public void certify(CertifiedHeader certified) {
+        onApplier(costs.certifyMicros(roster.supermajority()), () -> {
+            books.certify(certified);
+            desk.review();
+            BlockHeader durable = books.durable();
+            machine.logbook()
+                    .trim(
+                            durable.nextEpoch(),
+                            durable.nextRound() - 1 - world.plan().rules().depth());
+        });
+    }
+
+    @Override
+    public void enter(Roster next) {
+        roster = next;
+    }
+
+    @Override
+    public void halt(String reason) {
+        if (machine.isHonest()) {
+            world.referee().broken(Promise.P6, "node " + machine.id() + " halted: " + reason);
+        }
+    }
+}

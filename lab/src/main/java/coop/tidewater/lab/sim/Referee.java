@@ -1,0 +1,66 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.UsedNumbers;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Checks the promises that span nodes, as the run goes. Any thread may tell it what it saw. */
+final class Referee {
+    private final Findings findings = new Findings();
+    private final Map<Long, BlockHeader> agreed = new ConcurrentHashMap<>();
+
+    /** While no supermajority is together, the highest round that an event may have. */
+    private long roundLimit = Long.MAX_VALUE;
+
+    void broken(Promise promise, String how) {
+        findings.add(promise, how);
+    }
+
+    List<Violation> violations() {
+        return findings.violations();
+    }
+
+    /** A header covers the order, the outcomes and the state, so equal headers mean that nodes agree on all of them. */
+    void applied(int node, BlockHeader header) {
+        BlockHeader earlier = agreed.putIfAbsent(header.height(), header);
+        if (earlier != null && !earlier.equals(header)) {
+            broken(Promise.P2, "node " + node + " made " + header + " where another made " + earlier);
+        }
+    }
+
+    /** A client rejects an answer from before its receipt. Any other must be of the agreed order, and show the action. */
+    void confirmed(Errand errand, Answer answer) {
+        BlockHeader block = answer.anchor().header();
+        if (block.height() > 0 && !block.equals(agreed.get(block.height()))) {
+            broken(Promise.P4, "a read hangs from " + block + ", which is not in the order");
+        }
+        boolean showsAction = answer.open(new Query.OfAccount(errand.action.signer()))
+                .filter(account -> account.used().use(errand.action.number()) != UsedNumbers.Use.FREE)
+                .isPresent();
+        if (answer.position() >= errand.position && !showsAction) {
+            broken(Promise.P4, "a read at " + answer.position() + " lacks what was receipted at " + errand.position);
+        }
+    }
+
+    /**
+     * A trouble has begun or ended. A group that is no supermajority may finish the round that it has witnesses for, but
+     * can never get past the next.
+     */
+    void regrouped(boolean hasSupermajority, long highestRound) {
+        sawRound(highestRound);
+        roundLimit = hasSupermajority ? Long.MAX_VALUE : highestRound + 1;
+    }
+
+    void sawRound(long highestRound) {
+        if (highestRound > roundLimit) {
+            broken(Promise.P5, "round " + highestRound + " was reached without a supermajority");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What came of one run.
+ *
+ * @param lastBlock stands for the whole history, so two runs that end on the same one went the same way
+ * @param details for the report of a scenario
+ */
+record Result(
+        long seed,
+        List<Violation> violations,
+        Spread waits,
+        Spread healthyEntryWaits,
+        int maxEventsHeld,
+        Counts counts,
+        long simulatedMicros,
+        Hash lastBlock,
+        ObjectNode details) {
+
+    static Result of(World world, Chronicle chronicle, long simulatedMicros) {
+        var waits = new Waits(world.plan());
+        world.crowds().forEach(crowd -> waits.add(crowd.waits()));
+        var counts = new Counts();
+        world.honestMachines().forEach(machine -> counts.add(machine.counts()));
+        return new Result(
+                world.plan().seed(),
+                world.referee().violations(),
+                waits.all,
+                waits.healthyEntry,
+                chronicle.maxEventsHeld(),
+                counts,
+                simulatedMicros,
+                world.honestMachines()
+                        .getFirst()
+                        .books()
+                        .certified()
+                        .hash(world.genesis().hash()),
+                world.plan().isRealistic() ? Json.object() : new Details(world, chronicle, waits).toJson());
+    }
+
+    boolean passed() {
+        return violations.isEmpty();
+    }
+}

@@ -1,0 +1,131 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.sim.net.Topology;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Scaling;
+import coop.tidewater.lab.workload.Shuffles;
+import coop.tidewater.lab.workload.Workload;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+
+/** The named runs. All are on the target's links, with the population and the traffic of workloads/peak.json. */
+enum Scenario {
+    PEAK,
+    /** As many nodes as may be are killed as the peak begins, and restart as it ends. */
+    THIRD_DOWN,
+    /** As many nodes as may be send everything 400 ms late. */
+    SLOW_THIRD,
+    /** Every link loses 1% of its segments. */
+    LOSSY,
+    /** One node is sent a fifth of all actions, while a third of its peers are down. */
+    HOT_NODE,
+    /** The busiest node's uplink is a fifth of what it was told, while a third of its peers are down. */
+    WEAK_UPLINK,
+    /** The network is split in half for ten minutes, under normal load. */
+    STALL;
+
+    static final double STANDARD_PEAK_SECONDS = 30;
+
+    /** The stall is this many times as long as the peak would be. */
+    private static final int STALL_PEAKS = 20;
+
+    private static final long START_MICROS = Micros.ofSeconds(5);
+    private static final double AROUND_STALL_SECONDS = 10;
+
+    static Optional<Scenario> named(String name) {
+        return Arrays.stream(values())
+                .filter(scenario -> scenario.toString().equals(name))
+                .findFirst();
+    }
+
+    /** In every scenario's workload, the trouble lasts through the second of three phases. */
+    Workload workload(Path folder, double peakSeconds) {
+        Workload peak = Workload.read(folder.resolve("peak.json"));
+        if (this != STALL) {
+            double timeFactor =
+                    peakSeconds / peak.phases().get(peak.peakPhase()).seconds();
+            return new Scaling(1, 1, timeFactor, OptionalDouble.empty()).apply(peak);
+        }
+        Workload.Phase normal = peak.phases().getFirst();
+        List<Workload.Phase> phases = DoubleStream.of(
+                        AROUND_STALL_SECONDS, STALL_PEAKS * peakSeconds, AROUND_STALL_SECONDS)
+                .mapToObj(seconds -> new Workload.Phase(seconds, normal.rate(), normal.traffic()))
+                .toList();
+        return new Workload(
+                toString(),
+                peak.seed(),
+                peak.members(),
+                peak.coops(),
+                peak.coopSkew(),
+                peak.spaces(),
+                0,
+                peak.traffic(),
+                phases,
+                List.of(),
+                List.of());
+    }
+
+    Plan plan(long seed, Population population, Tuning tuning) {
+        int nodes = population.nodes();
+        // The first node has the largest co-op. The last has the smallest, so what it is sent on top is about all it
+        // gets.
+        int watched = this == HOT_NODE ? nodes - 1 : 0;
+        long fromMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(1));
+        long untilMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(2));
+        List<Plan.Spell> spells = troubles(nodes, watched, new SplittableRandom(seed).split()).stream()
+                .map(trouble -> new Plan.Spell(fromMicros, untilMicros, trouble))
+                .toList();
+        return new Plan(
+                seed,
+                population,
+                tuning.rules(Rules.STANDARD),
+                tuning::pace,
+                Topology.TARGET,
+                tuning.costs(),
+                false,
+                START_MICROS,
+                spells,
+                watched,
+                this == HOT_NODE ? 0.2 : 0);
+    }
+
+    private List<Trouble> troubles(int nodes, int watched, RandomGenerator random) {
+        List<Integer> shuffled =
+                Arrays.stream(Shuffles.of(nodes, random)).boxed().toList();
+        List<Integer> third = shuffled.subList(0, (nodes - 1) / 3);
+        List<Integer> thirdOfPeers = shuffled.stream()
+                .filter(node -> node != watched)
+                .limit(third.size())
+                .toList();
+        return switch (this) {
+            case PEAK -> List.of();
+            case THIRD_DOWN -> List.of(new Trouble.Crash(third, false));
+            case SLOW_THIRD -> List.of(new Trouble.PoorLink(third, Conditions.TARGET.withDelay(Micros.ofMillis(400))));
+            case LOSSY -> List.of(new Trouble.PoorNetwork(Conditions.TARGET.withLoss(0.01)));
+            case HOT_NODE -> List.of(new Trouble.Crash(thirdOfPeers, false));
+            case WEAK_UPLINK ->
+                List.of(
+                        new Trouble.Crash(thirdOfPeers, false),
+                        new Trouble.PoorLink(
+                                List.of(watched), Conditions.TARGET.withUplink(Conditions.TARGET.megabitsUp() / 5)));
+            case STALL ->
+                List.of(new Trouble.Partition(
+                        shuffled.subList(0, nodes / 2), shuffled.subList(nodes / 2, nodes), false));
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,73 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.store.Logbook;
+import coop.tidewater.protocol.event.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/** The thread that writes a node's event log. One sync runs at a time, and the next serves all who asked meanwhile. */
+final class Scribe {
+    /** Runs work after a delay, unless the process has died by then. */
+    interface Timer {
+        void later(long delayMicros, Runnable work);
+    }
+
+    private final Machine machine;
+    private final Costs costs;
+    private final Timer timer;
+    private final LongConsumer synced;
+
+    private List<Logbook.Entry> queued = new ArrayList<>();
+    private List<Logbook.Entry> writing = List.of();
+    private long wantedMark;
+    private boolean isSyncing;
+
+    Scribe(Machine machine, Costs costs, Timer timer, LongConsumer synced) {
+        this.machine = machine;
+        this.costs = costs;
+        this.timer = timer;
+        this.synced = synced;
+    }
+
+    List<Event> open() {
+        List<Event> events = machine.logbook().open();
+        machine.conduct().restarted();
+        return events;
+    }
+
+    void append(Event event, boolean isOwn) {
+        machine.conduct().logged(event, isOwn);
+        queued.add(new Logbook.Entry(event, isOwn));
+    }
+
+    void sync(long mark) {
+        wantedMark = mark;
+        if (!isSyncing) {
+            beginSync();
+        }
+    }
+
+    private void beginSync() {
+        long mark = wantedMark;
+        isSyncing = true;
+        writing = queued;
+        queued = new ArrayList<>();
+        timer.later(costs.syncMicros(machine.random()), () -> {
+            machine.logbook().write(writing);
+            machine.conduct().synced(writing.size());
+            writing = List.of();
+            isSyncing = false;
+            if (wantedMark > mark) {
+                beginSync();
+            }
+            synced.accept(mark);
+        });
+    }
+
+    void interrupt() {
+        machine.logbook()
+                .interrupt(Stream.concat(writing.stream(), queued.stream()).toList());
+    }
+}

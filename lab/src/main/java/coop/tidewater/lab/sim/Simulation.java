@@ -1,0 +1,131 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.time.Scheduler;
+import coop.tidewater.node.core.Progress;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One run: it starts the nodes, brings on the plan's troubles, heals them, and then demands progress of every node. */
+final class Simulation {
+    /** How long after the last trouble and the last action every node must be serving, with nothing left open. */
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(120);
+
+    private static final long LOOK_MICROS = Micros.ofMillis(100);
+
+    private final Plan plan;
+    private final Scheduler scheduler;
+    private final World world;
+    private final Chronicle chronicle;
+
+    /** What happens to the world from outside, by time. */
+    private final TreeMap<Long, List<Runnable>> cues = new TreeMap<>();
+
+    private Simulation(Plan plan, Scheduler scheduler, Consumer<Chronicle.Second> onlooker) {
+        this.plan = plan;
+        this.scheduler = scheduler;
+        this.world = new World(plan, scheduler);
+        this.chronicle = new Chronicle(world, onlooker);
+        cue(0, () -> world.machines().forEach(Machine::start));
+        for (Plan.Spell spell : plan.spells()) {
+            cue(spell.fromMicros(), () -> regroup(spell.trouble()::begin));
+            cue(spell.untilMicros(), () -> regroup(spell.trouble()::end));
+        }
+        int peak = plan.workload().peakPhase();
+        cue(plan.phaseMicros(peak), chronicle::peakBegins);
+        cue(plan.phaseMicros(peak + 1), chronicle::peakEnds);
+    }
+
+    static Result run(Plan plan, int threads) {
+        return run(plan, threads, _ -> {});
+    }
+
+    static Result run(Plan plan, int threads, Consumer<Chronicle.Second> onlooker) {
+        try (var scheduler = new Scheduler(plan.topology().shortestMicros(), threads)) {
+            var simulation = new Simulation(plan, scheduler, onlooker);
+            try {
+                simulation.play();
+            } catch (RuntimeException failure) {
+                simulation.crashed(failure);
+            }
+            return Result.of(simulation.world, simulation.chronicle, scheduler.nowMicros());
+        }
+    }
+
+    private void play() {
+        long calmMicros = Math.max(plan.loadEndMicros(), plan.healedMicros());
+        advanceUntil(() -> cues.isEmpty() && scheduler.nowMicros() >= calmMicros, Micros.NEVER);
+        world.honestMachines().forEach(machine -> world.crowds().getFirst().probe(machine.id()));
+        if (!advanceUntil(() -> unfinishedBusiness().isEmpty(), calmMicros + PATIENCE_MICROS)) {
+            unfinishedBusiness()
+                    .ifPresent(what -> world.referee().broken(Promise.P6, "long after all had healed, " + what));
+        }
+        if (isSound()) {
+            Audit.of(world);
+        }
+    }
+
+    /** False if the deadline came first. A broken promise ends the run at once. */
+    private boolean advanceUntil(BooleanSupplier isDone, long deadlineMicros) {
+        while (isSound() && !isDone.getAsBoolean()) {
+            if (scheduler.nowMicros() >= deadlineMicros) {
+                return false;
+            }
+            long lookMicros = scheduler.nowMicros() + LOOK_MICROS;
+            while (!cues.isEmpty() && cues.firstKey() <= lookMicros) {
+                scheduler.runUntil(cues.firstKey());
+                cues.pollFirstEntry().getValue().forEach(Runnable::run);
+            }
+            scheduler.runUntil(lookMicros);
+            world.referee().sawRound(world.highestRound());
+            chronicle.look(lookMicros);
+        }
+        return true;
+    }
+
+    private Optional<String> unfinishedBusiness() {
+        long finalPosition = world.honestMachines().stream()
+                .mapToLong(machine -> machine.books().certified().position())
+                .max()
+                .orElseThrow();
+        for (Machine machine : world.honestMachines()) {
+            Progress progress = machine.progress().orElseThrow();
+            boolean isAuthoring =
+                    progress.waitingFor().isEmpty() && machine.conduct().highestRound() >= progress.decidedRound();
+            if (!isAuthoring || machine.books().certified().position() < finalPosition) {
+                return Optional.of("node " + machine.id() + " was not keeping up: " + progress);
+            }
+        }
+        int open = world.crowds().stream().mapToInt(Crowd::errandsOpen).sum();
+        return open == 0 ? Optional.empty() : Optional.of(open + " actions had no answer");
+    }
+
+    private void cue(long micros, Runnable change) {
+        cues.computeIfAbsent(micros, _ -> new ArrayList<>()).add(change);
+    }
+
+    private void regroup(Consumer<World> change) {
+        change.accept(world);
+        boolean hasSupermajority = world.network().largestGroup() >= Roster.supermajority(plan.nodes());
+        world.referee().regrouped(hasSupermajority, world.highestRound());
+    }
+
+    private boolean isSound() {
+        return world.referee().violations().isEmpty();
+    }
+
+    /** A real node would have halted. */
+    private void crashed(RuntimeException failure) {
+        var trace = new StringWriter();
+        failure.printStackTrace(new PrintWriter(trace));
+        world.referee().broken(Promise.P6, "a node failed: " + trace);
+    }
+}

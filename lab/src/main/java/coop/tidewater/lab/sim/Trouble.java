@@ -1,0 +1,115 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.net.Conditions;
+import java.util.List;
+import java.util.function.Function;
+
+/** Something that can be wrong for a while. Troubles may overlap, and begin and end only between windows. */
+sealed interface Trouble {
+    /** Those that count as under a fault meanwhile. */
+    List<Integer> nodes();
+
+    void begin(World world);
+
+    void end(World world);
+
+    /** The process is killed, or the machine loses power, and at the end it starts again on its own disk. */
+    record Crash(List<Integer> nodes, boolean losesPower) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.stop(losesPower));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(Machine::start);
+        }
+    }
+
+    record Pause(List<Integer> nodes) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(Machine::freeze);
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(Machine::thaw);
+        }
+    }
+
+    /** Nothing gets from the nodes to the others, nor back unless the partition is one way. */
+    record Partition(List<Integer> nodes, List<Integer> others, boolean isOneWay) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.network().cut(nodes, others);
+            world.network().cut(isOneWay ? List.of() : others, nodes);
+        }
+
+        @Override
+        public void end(World world) {
+            world.network().mend(nodes, others);
+            world.network().mend(isOneWay ? List.of() : others, nodes);
+        }
+    }
+
+    /** The nodes' links are worse than their configuration says. */
+    record PoorLink(List<Integer> nodes, Conditions conditions) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.port().setConditions(conditions));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes)
+                    .forEach(machine ->
+                            machine.port().setConditions(world.plan().topology().access()));
+        }
+    }
+
+    /** Every link is poor, so no node counts as the faulty one. */
+    record PoorNetwork(Conditions conditions) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines().forEach(machine -> machine.port().setConditions(conditions));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines()
+                    .forEach(machine ->
+                            machine.port().setConditions(world.plan().topology().access()));
+        }
+    }
+
+    record WrongClock(List<Integer> nodes, long offsetMillis) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.turnClock(offsetMillis));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.turnClock(-offsetMillis));
+        }
+    }
+
+    /** The nodes' messages pass through a middleman. From then on the nodes no longer count as honest. */
+    record Lie(List<Integer> nodes, Function<Machine, Middleman> liar) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.corrupt(liar.apply(machine)));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.corrupt(Middleman.NONE));
+        }
+    }
+}

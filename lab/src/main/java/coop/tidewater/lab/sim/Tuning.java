@@ -1,0 +1,71 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.Judges;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.node.core.Pace;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The options that change what nodes are built with, for measuring trade-offs. Each applies to scenarios only. */
+final class Tuning {
+    enum Preset {
+        STANDARD,
+        WIDE,
+        PAPER
+    }
+
+    @Option(names = "--pace", description = "Tuning: the pace to start from: standard, wide or paper.")
+    Preset preset = Preset.STANDARD;
+
+    @Option(
+            names = "--set",
+            paramLabel = "FIELD=VALUE",
+            description = "Tuning: one field of the pace, such as eventMillis=80 or maxOtherParents=16.")
+    Map<String, String> fields = new LinkedHashMap<>();
+
+    @Option(names = "--judges", description = "Tuning: whether all judges must descend from an event, or any.")
+    @Nullable
+    Judges judges;
+
+    @Option(names = "--sync-millis", description = "Tuning: the mean time of a disk sync (default: ${DEFAULT-VALUE}).")
+    double syncMillis = (double) Costs.TARGET.syncMicros() / Micros.PER_MILLI;
+
+    @Option(names = "--apply-micros", description = "Tuning: the time to apply one action (default: ${DEFAULT-VALUE}).")
+    double applyMicros = Costs.TARGET.applyMicrosPerItem();
+
+    boolean isStandard() {
+        return preset == Preset.STANDARD && fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
+    }
+
+    Pace pace(int rosterSize) {
+        long uplink = Pace.TARGET_UPLINK_BYTES_PER_SECOND;
+        Pace pace = switch (preset) {
+            case STANDARD -> Pace.standard(rosterSize, uplink);
+            case WIDE -> Pace.wide(rosterSize, uplink);
+            case PAPER -> Pace.paper(rosterSize, uplink);
+        };
+        if (fields.isEmpty()) {
+            return pace;
+        }
+        ObjectNode json = Json.MAPPER.valueToTree(pace);
+        fields.forEach((field, value) -> {
+            if (!json.has(field)) {
+                throw new IllegalArgumentException("a pace has no field " + field + ", only " + json.propertyNames());
+            }
+            json.put(field, value);
+        });
+        return Json.MAPPER.treeToValue(json, Pace.class);
+    }
+
+    Rules rules(Rules rules) {
+        return judges == null ? rules : new Rules(rules.depth(), rules.coinPeriod(), judges);
+    }
+
+    Costs costs() {
+        return new Costs(Micros.ofMillis(syncMillis), applyMicros);
+    }
+}

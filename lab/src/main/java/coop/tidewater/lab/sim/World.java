@@ -1,0 +1,101 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.Memo;
+import coop.tidewater.lab.sim.net.Network;
+import coop.tidewater.lab.sim.store.Logbook;
+import coop.tidewater.lab.sim.time.Scheduler;
+import coop.tidewater.lab.workload.Draws;
+import coop.tidewater.node.core.Settings;
+import coop.tidewater.protocol.Genesis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Everything in one run: the machines, the network between them, their clients, and the referee. */
+final class World {
+    /** Enough that drawing 40,000 actions a second keeps no thread waiting. Fixed, as it decides the run. */
+    private static final int CROWDS_AT_SCALE = 4;
+
+    private final Plan plan;
+    private final Genesis genesis;
+    private final Settings settings;
+    private final Network network;
+    private final Referee referee = new Referee();
+    private final List<Draws> draws;
+    private final List<Machine> machines = new ArrayList<>();
+    private final List<Crowd> crowds = new ArrayList<>();
+
+    World(Plan plan, Scheduler scheduler) {
+        this.plan = plan;
+        Foundation foundation = Foundation.of(plan);
+        genesis = foundation.genesis();
+        settings = new Settings(plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo());
+        network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
+        draws = plan.workload().phases().stream()
+                .map(phase -> new Draws(plan.population(), phase.traffic()))
+                .toList();
+        var random = new SplittableRandom(plan.seed());
+        int crowdCount = plan.isRealistic() ? 1 : CROWDS_AT_SCALE;
+        for (int crowd = 0; crowd < crowdCount; crowd++) {
+            crowds.add(new Crowd(this, crowd, crowdCount, scheduler.newAgenda(), random.split()));
+        }
+        for (int node = 0; node < plan.nodes(); node++) {
+            Logbook logbook = foundation.logbooks().apply(random.split());
+            machines.add(new Machine(
+                    this,
+                    node,
+                    scheduler.newAgenda(),
+                    random.split(),
+                    logbook,
+                    foundation.books().get()));
+        }
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    Genesis genesis() {
+        return genesis;
+    }
+
+    Settings settings() {
+        return settings;
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Referee referee() {
+        return referee;
+    }
+
+    Draws draws(int phase) {
+        return draws.get(phase);
+    }
+
+    List<Crowd> crowds() {
+        return crowds;
+    }
+
+    List<Machine> machines() {
+        return machines;
+    }
+
+    List<Machine> machines(List<Integer> nodes) {
+        return nodes.stream().map(machines::get).toList();
+    }
+
+    List<Machine> honestMachines() {
+        return machines.stream().filter(Machine::isHonest).toList();
+    }
+
+    /** The highest round that anyone has signed an event of. */
+    long highestRound() {
+        return machines.stream()
+                .mapToLong(machine -> machine.conduct().highestRound())
+                .max()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,190 @@
+package coop.tidewater.lab.sim.net;
+
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.time.Task;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. What it sends arrives in order, and with no gap: after a loss, nothing more arrives. */
+final class Link {
+    /** TCP's and TLS's, counted in one-way trips. */
+    private static final int HANDSHAKE_TRIPS = 5;
+
+    private final Port port;
+    private final Port remote;
+    private final Link farEnd;
+    private final long oneWayMicros;
+
+    /** What a partition has kept from leaving. */
+    private final List<Runnable> heldBack = new ArrayList<>(0);
+
+    private long heldSinceMicros;
+    private long lastArrivalMicros;
+    private long quietSinceMicros = Micros.NEVER;
+    private boolean isUp;
+    private boolean hasSaidGoodbye;
+
+    /** What would arrive later than this had not left when the process died. Set only between windows. */
+    private long lostAfterMicros = Micros.NEVER;
+
+    private Link(Port port, Port remote, @Nullable Link farEnd) {
+        this.port = port;
+        this.remote = remote;
+        this.oneWayMicros = port.network.topology().oneWayMicros(port.node, remote.node);
+        this.farEnd = farEnd == null ? new Link(remote, port, this) : farEnd;
+    }
+
+    static Link dial(Port port, Port remote) {
+        var link = new Link(port, remote, null);
+        link.post(link.nowMicros() + HANDSHAKE_TRIPS * link.flightMicros(), Task.of(link.farEnd::answer));
+        return link;
+    }
+
+    private void answer() {
+        if (port.accept(this)) {
+            whenClear(() -> post(nowMicros() + flightMicros(), Task.of(farEnd::comeUp)));
+            comeUp();
+        } else {
+            sayGoodbye(0);
+        }
+    }
+
+    private void comeUp() {
+        if (port.holds(this)) {
+            isUp = true;
+            port.connected(this);
+        }
+    }
+
+    int peer() {
+        return remote.node;
+    }
+
+    boolean isUp() {
+        return isUp;
+    }
+
+    void send(Letter letter) {
+        if (isClear()) {
+            transmit(letter);
+        } else {
+            whenClear(() -> transmit(letter));
+        }
+    }
+
+    private boolean isClear() {
+        return heldBack.isEmpty() && !isCut();
+    }
+
+    private boolean isCut() {
+        return port.network.isCut(port.node, remote.node);
+    }
+
+    private void whenClear(Runnable sending) {
+        if (isClear()) {
+            sending.run();
+            return;
+        }
+        if (heldBack.isEmpty()) {
+            heldSinceMicros = nowMicros();
+        }
+        heldBack.add(sending);
+    }
+
+    private void transmit(Letter letter) {
+        long flightMicros = flightMicros();
+        long stallMicros =
+                Tcp.stallMicros(letter.sizeBytes(), port.conditions().loss(), flightMicros + oneWayMicros, port.random);
+        post(port.upload(letter) + flightMicros + stallMicros, new Delivery(letter));
+    }
+
+    private void post(long arrivalMicros, Task arrival) {
+        lastArrivalMicros = Math.max(lastArrivalMicros, arrivalMicros);
+        port.agenda.post(remote.agenda, lastArrivalMicros, arrival);
+    }
+
+    void tend() {
+        quietSinceMicros = port.hears(peer()) ? Micros.NEVER : Math.min(quietSinceMicros, nowMicros());
+        if (nowMicros() - quietSinceMicros >= silenceMicros()) {
+            close();
+        } else if (!heldBack.isEmpty() && !isCut()) {
+            // TCP has been doubling its timeout, so its next try is anywhere up to as long again away.
+            long backOffMicros = port.random.nextLong(1 + Math.min(nowMicros() - heldSinceMicros, silenceMicros() / 2));
+            lastArrivalMicros = Math.max(lastArrivalMicros, nowMicros() + backOffMicros);
+            heldBack.forEach(Runnable::run);
+            heldBack.clear();
+        }
+    }
+
+    void close() {
+        port.drop(this);
+        sayGoodbye(isCut() ? silenceMicros() : 0);
+    }
+
+    void abandon(boolean hasPower) {
+        lostAfterMicros = nowMicros() + flightMicros();
+        if (hasPower) {
+            sayGoodbye(isCut() ? silenceMicros() : 0);
+        } else {
+            port.agenda.post(
+                    remote.agenda,
+                    Math.max(lastArrivalMicros, lostAfterMicros + silenceMicros()),
+                    Task.of(farEnd::closedByPeer));
+        }
+    }
+
+    private void sayGoodbye(long delayMicros) {
+        if (!hasSaidGoodbye) {
+            hasSaidGoodbye = true;
+            post(nowMicros() + flightMicros() + delayMicros, Task.of(farEnd::closedByPeer));
+        }
+    }
+
+    private void closedByPeer() {
+        hasSaidGoodbye = true;
+        if (port.holds(this)) {
+            port.drop(this);
+        }
+    }
+
+    private void receive(Letter letter) {
+        if (port.holds(this)) {
+            port.deliver(this, letter);
+        } else if (port.isAwake() && !isCut()) {
+            sayGoodbye(0);
+        }
+    }
+
+    private long nowMicros() {
+        return port.agenda.nowMicros();
+    }
+
+    private long flightMicros() {
+        return oneWayMicros + port.conditions().delayMicros();
+    }
+
+    private long silenceMicros() {
+        return port.network.topology().silenceMicros();
+    }
+
+    /** Runs twice at the far end: on reaching its downlink, and on having crossed it. */
+    private final class Delivery extends Task {
+        private final Letter letter;
+        private boolean hasCrossed;
+
+        Delivery(Letter letter) {
+            this.letter = letter;
+        }
+
+        @Override
+        protected void run() {
+            if (hasCrossed) {
+                farEnd.receive(letter);
+            } else if (remote.agenda.nowMicros() <= lostAfterMicros) {
+                hasCrossed = true;
+                remote.agenda.at(remote.download(letter), this);
+            }
+        }
+    }
+}

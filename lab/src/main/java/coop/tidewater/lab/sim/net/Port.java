@@ -1,0 +1,155 @@
+package coop.tidewater.lab.sim.net;
+
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One node's links. As between real nodes, the higher id dials the lower, and a silent link is closed. */
+public final class Port {
+    /** The process behind the port. */
+    public interface Listener {
+        void connected(int peer);
+
+        void disconnected(int peer);
+
+        void received(int peer, Message message);
+    }
+
+    final Network network;
+    final int node;
+    final Agenda agenda;
+    final RandomGenerator random;
+    private final Lane uplink = new Lane();
+    private final Lane downlink = new Lane();
+    private final @Nullable Link[] links;
+    private final Encoder scratch = new Encoder();
+    private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
+    private Conditions conditions;
+    private @Nullable Listener listener;
+    private @Nullable Letter lastLetter;
+
+    Port(Network network, int node, Agenda agenda, RandomGenerator random) {
+        this.network = network;
+        this.node = node;
+        this.agenda = agenda;
+        this.random = random;
+        this.links = new Link[network.size()];
+        this.conditions = network.topology().access();
+    }
+
+    public void open(Listener process) {
+        listener = process;
+    }
+
+    /** The process is gone, and what it had queued with it. Without power, peers are not even told. */
+    public void shut(boolean hasPower) {
+        listener = null;
+        uplink.clear();
+        Arrays.stream(links).filter(Objects::nonNull).forEach(link -> link.abandon(hasPower));
+        Arrays.fill(links, null);
+    }
+
+    public void send(int peer, Message message) {
+        Link link = links[peer];
+        if (link != null && link.isUp()) {
+            if (lastLetter == null || lastLetter.sent() != message) {
+                lastLetter = network.seal(message, scratch);
+            }
+            link.send(lastLetter);
+        }
+    }
+
+    /** Closes silent links, resumes those that were cut, and dials what is missing. To be called several times a second. */
+    public void tend() {
+        for (int peer = 0; peer < links.length; peer++) {
+            Link link = links[peer];
+            if (link != null) {
+                link.tend();
+            } else if (peer < node && hears(peer) && !network.isCut(node, peer)) {
+                links[peer] = Link.dial(this, network.port(peer));
+            }
+        }
+    }
+
+    boolean hears(int peer) {
+        return network.port(peer).isAwake() && !network.isCut(peer, node);
+    }
+
+    boolean isAwake() {
+        return listener != null && !agenda.isFrozen();
+    }
+
+    /** False if nobody is listening. A new link replaces an old one. */
+    boolean accept(Link link) {
+        Link old = links[link.peer()];
+        if (old != null) {
+            old.close();
+        }
+        if (listener != null) {
+            links[link.peer()] = link;
+        }
+        return listener != null;
+    }
+
+    boolean holds(Link link) {
+        return links[link.peer()] == link;
+    }
+
+    void connected(Link link) {
+        Objects.requireNonNull(listener).connected(link.peer());
+    }
+
+    void drop(Link link) {
+        links[link.peer()] = null;
+        if (link.isUp()) {
+            Objects.requireNonNull(listener).disconnected(link.peer());
+        }
+    }
+
+    /** When the letter will have left. */
+    long upload(Letter letter) {
+        downlink.cross(Tcp.acknowledgementBytes(letter.sizeBytes()), conditions.megabitsDown(), agenda.nowMicros());
+        return uplink.cross(Tcp.wireBytes(letter.sizeBytes()), conditions.megabitsUp(), agenda.nowMicros());
+    }
+
+    /** When the letter, which has reached this port, will have come in. */
+    long download(Letter letter) {
+        messageBytesIn.computeIfAbsent(letter.sent().getClass(), _ -> new long[1])[0] += letter.sizeBytes();
+        uplink.cross(Tcp.acknowledgementBytes(letter.sizeBytes()), conditions.megabitsUp(), agenda.nowMicros());
+        return downlink.cross(Tcp.wireBytes(letter.sizeBytes()), conditions.megabitsDown(), agenda.nowMicros());
+    }
+
+    void deliver(Link link, Letter letter) {
+        Objects.requireNonNull(listener).received(link.peer(), letter.received());
+    }
+
+    public Conditions conditions() {
+        return conditions;
+    }
+
+    public void setConditions(Conditions conditions) {
+        this.conditions = conditions;
+    }
+
+    public Lane uplink() {
+        return uplink;
+    }
+
+    public Lane downlink() {
+        return downlink;
+    }
+
+    /** The bytes of the messages themselves that came in, by kind. */
+    public Map<String, Long> messageBytesIn() {
+        var byKind = new TreeMap<String, Long>();
+        messageBytesIn.forEach((kind, bytes) -> byKind.put(kind.getSimpleName(), bytes[0]));
+        return byKind;
+    }
+}

@@ -1,0 +1,42 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.Optional;
+
+/** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
+public interface Books {
+    /** A block, and the roster of the one after it. */
+    record Head(BlockHeader header, Roster nextRoster) {}
+
+    /** Returns to the newest certified block on the disk. */
+    Head open();
+
+    void losePower();
+
+    /** Empty if the round's epoch has ended. */
+    Optional<Head> apply(Roster roster, OrderedRound round);
+
+    Head replay(Block block);
+
+    void certify(CertifiedHeader block);
+
+    BlockHeader certified();
+
+    /** The newest certified block that would survive a loss of power. */
+    BlockHeader durable();
+
+    List<Block> blocks(long fromHeight, int maxBytes);
+
+    /** As of the newest certified block. */
+    Fate fate(Action action);
+
+    /** The account with its proof, if these books keep accounts. */
+    Optional<Answer> read(long account);
+}

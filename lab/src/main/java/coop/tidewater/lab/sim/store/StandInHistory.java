@@ -1,0 +1,168 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * The blocks of a large simulation, each made once, by whichever node orders its round first. They are of true size and
+ * apply each signer's number at most once, but nothing is computed from the actions except a running hash.
+ */
+public final class StandInHistory {
+    private record SignerNumber(long signer, long number) {
+        static SignerNumber of(Action action) {
+            return new SignerNumber(action.signer(), action.number());
+        }
+    }
+
+    private record Placement(Hash action, long position) {}
+
+    private record Page(BlockHeader header, List<Event> events, byte[] body) {}
+
+    private final Genesis genesis;
+    private final Predicate<Action> verifies;
+    private final Map<Long, Page> pages = new ConcurrentHashMap<>();
+    private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
+
+    public StandInHistory(Genesis genesis, Predicate<Action> verifies) {
+        this.genesis = genesis;
+        this.verifies = verifies;
+    }
+
+    public Books newBooks() {
+        return new Copy();
+    }
+
+    private BlockHeader after(BlockHeader previous, OrderedRound round) {
+        Page page = pages.computeIfAbsent(previous.height() + 1, _ -> write(previous, round));
+        if (page.header().round() != round.round() || !page.events().equals(round.events())) {
+            throw new IllegalStateException("round " + round.round() + " was ordered differently on another node");
+        }
+        return page.header();
+    }
+
+    private Page write(BlockHeader previous, OrderedRound round) {
+        var entries = new ArrayList<BlockBody.Entry>();
+        var eventsHash = new Encoder();
+        previous.eventsHash().encode(eventsHash);
+        for (Event event : round.events()) {
+            event.hash().encode(eventsHash);
+            for (Item item : event.payload().items()) {
+                if (CheckedItem.of(item, genesis.hash(), genesis.roster(), verifies)
+                                instanceof CheckedItem.Signed(Action action)
+                        && place(action, previous.position() + entries.size() + 1)) {
+                    entries.add(new BlockBody.Entry(action, Outcome.DONE));
+                }
+            }
+        }
+        byte[] body = new BlockBody(List.of(), entries).bytes();
+        var header = new BlockHeader(
+                previous.height() + 1,
+                previous.epoch(),
+                round.round(),
+                previous.position() + entries.size(),
+                entries.size(),
+                Math.max(previous.timeMillis(), round.timeMillis()),
+                previous.hash(genesis.hash()),
+                Hash.ZERO,
+                Hash.of(body),
+                Hash.ZERO,
+                Hash.of(eventsHash),
+                Optional.empty());
+        return new Page(header, round.events(), body);
+    }
+
+    private boolean place(Action action, long position) {
+        return placements.putIfAbsent(SignerNumber.of(action), new Placement(action.id(), position)) == null;
+    }
+
+    /** One node's progress through the history. What it has seen certified is on its disk at once. */
+    private final class Copy implements Books {
+        private final List<CertifiedHeader> certified = new ArrayList<>();
+        private BlockHeader applied = genesis.header();
+
+        @Override
+        public Head open() {
+            applied = certified();
+            return new Head(applied, genesis.roster());
+        }
+
+        @Override
+        public void losePower() {}
+
+        @Override
+        public Optional<Head> apply(Roster roster, OrderedRound round) {
+            applied = after(applied, round);
+            return Optional.of(new Head(applied, roster));
+        }
+
+        @Override
+        public Head replay(Block block) {
+            applied = block.header();
+            return new Head(applied, genesis.roster());
+        }
+
+        @Override
+        public void certify(CertifiedHeader block) {
+            certified.add(block);
+        }
+
+        @Override
+        public BlockHeader certified() {
+            return certified.isEmpty() ? genesis.header() : certified.getLast().header();
+        }
+
+        @Override
+        public BlockHeader durable() {
+            return certified();
+        }
+
+        @Override
+        public List<Block> blocks(long fromHeight, int maxBytes) {
+            var blocks = new ArrayList<Block>();
+            long bytes = 0;
+            for (long height = fromHeight; height <= certified.size() && bytes < maxBytes; height++) {
+                byte[] body = Objects.requireNonNull(pages.get(height)).body();
+                blocks.add(new Block(certified.get((int) height - 1), body));
+                bytes += body.length;
+            }
+            return blocks;
+        }
+
+        /** Another thread may be placing the action just now, but then beyond what this node has seen certified. */
+        @Override
+        public Fate fate(Action action) {
+            Placement placement = placements.get(SignerNumber.of(action));
+            if (placement == null || placement.position() > certified().position()) {
+                return new Fate.Open();
+            }
+            return placement.action().equals(action.id())
+                    ? new Fate.Receipted(placement.position())
+                    : new Fate.Closed();
+        }
+
+        @Override
+        public Optional<Answer> read(long account) {
+            return Optional.empty();
+        }
+    }
+}
