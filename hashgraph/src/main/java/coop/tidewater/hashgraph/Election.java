@@ -28,6 +28,14 @@ final class Election {
 
     private record Candidate(Vertex witness, int creator, int forkNumber, Ballots yes) {}
 
+    /** A witness votes by its sight of the round before its own. */
+    private record Voter(Event event, int creator, Witnesses endorsed, Witnesses stronglySeen) {
+        static Voter of(Vertex witness) {
+            Sight sight = witness.view.outlook().previous();
+            return new Voter(witness.event, witness.event.creator(), sight.endorsed(), sight.stronglySeen());
+        }
+    }
+
     private record Tally(int yes, int no) {
         boolean majority() {
             return yes >= no;
@@ -64,13 +72,14 @@ final class Election {
     }
 
     /** Lets a witness decide what it can. The witnesses that it descends from must have been heard. */
-    void hear(Vertex voter) {
-        int distance = (int) (voter.event.round() - round);
+    void hear(Vertex witness) {
+        int distance = (int) (witness.event.round() - round);
         if (distance < 2 || isDecided()) {
             return;
         }
-        BitSet seen = voter.previous().stronglySeen().creators();
-        Invariant.H2.check(seen.cardinality() >= supermajority, voter);
+        Voter voter = Voter.of(witness);
+        BitSet seen = voter.stronglySeen().creators();
+        Invariant.H2.check(seen.cardinality() >= supermajority, witness);
         enterVotes(distance - 1, seen);
         if (!isCoinRound(distance)) {
             undecided.removeIf(candidate -> decides(voter, distance, candidate));
@@ -93,23 +102,26 @@ final class Election {
     private void enterVotes(int distance, BitSet seen) {
         seen.andNot(entered.at(distance));
         entered.at(distance).or(seen);
-        for (int creator = seen.nextSetBit(0); creator >= 0; creator = seen.nextSetBit(creator + 1)) {
-            Vertex voter = rounds.get(round + distance).stronglySeenWitness(creator);
-            for (Candidate candidate : undecided) {
+        List<Voter> voters = seen.stream()
+                .mapToObj(creator -> Voter.of(rounds.get(round + distance).stronglySeenWitness(creator)))
+                .toList();
+        for (Candidate candidate : undecided) {
+            BitSet yes = candidate.yes().at(distance);
+            for (Voter voter : voters) {
                 if (votesYes(voter, distance, candidate)) {
-                    candidate.yes().at(distance).set(creator);
+                    yes.set(voter.creator());
                 }
             }
         }
     }
 
-    private boolean votesYes(Vertex voter, int distance, Candidate candidate) {
+    private boolean votesYes(Voter voter, int distance, Candidate candidate) {
         if (distance == 1) {
-            return voter.previous().endorsed().contains(candidate.creator(), candidate.forkNumber());
+            return voter.endorsed().contains(candidate.creator(), candidate.forkNumber());
         }
         Tally tally = tally(voter, distance, candidate);
         if (isCoinRound(distance) && !tally.reaches(supermajority)) {
-            return coin(voter.event);
+            return coin(voter.event());
         }
         return tally.majority();
     }
@@ -118,7 +130,7 @@ final class Election {
      * Every other witness of the voter's round strongly sees more of a supermajority than of the rest. So all vote as
      * it does, and so does every later round.
      */
-    private boolean decides(Vertex voter, int distance, Candidate candidate) {
+    private boolean decides(Voter voter, int distance, Candidate candidate) {
         Tally tally = tally(voter, distance, candidate);
         if (!tally.reaches(supermajority)) {
             return false;
@@ -129,8 +141,8 @@ final class Election {
         return true;
     }
 
-    private Tally tally(Vertex voter, int distance, Candidate candidate) {
-        BitSet votes = voter.previous().stronglySeen().creators();
+    private Tally tally(Voter voter, int distance, Candidate candidate) {
+        BitSet votes = voter.stronglySeen().creators();
         int all = votes.cardinality();
         votes.and(candidate.yes().at(distance - 1));
         int yes = votes.cardinality();

@@ -45,14 +45,14 @@ public final class Hashgraph {
         if (event.round() < floor()) {
             return Admission.BELOW_FLOOR;
         }
-        if (rounds.find(event.ref()) != null) {
+        if (rounds.holds(event.ref())) {
             return Admission.DUPLICATE;
         }
         for (EventRef parent : event.parents()) {
             if (parent.round() > event.round()) {
                 return Admission.WRONG_ROUND;
             }
-            if (parent.round() >= floor() && rounds.find(parent) == null) {
+            if (parent.round() >= floor() && !rounds.holds(parent)) {
                 return Admission.MISSING_PARENT;
             }
         }
@@ -101,7 +101,7 @@ public final class Hashgraph {
         Outlook before = held(first).view.outlook();
         boolean endorsesMore = own.endorsed().size() > before.own().endorsed().size()
                 || (round > floor()
-                        && lineage.endorsed(round - 1).size()
+                        && lineage.inherited(round - 1).endorsed().size()
                                 > before.previous().endorsed().size());
         return new Draft(round, own.endorsed().size(), endorsesMore);
     }

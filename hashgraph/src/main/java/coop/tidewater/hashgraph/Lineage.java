@@ -20,29 +20,35 @@ final class Lineage {
         this.newest = new Newest(round, parents, rosterSize);
     }
 
-    /** The first choice wins and the self-parent comes first, so an honest creator never changes its mind. */
-    Witnesses endorsed(long witnessRound) {
-        var endorsed = new Witnesses(rosterSize);
-        for (View parent : parents) {
-            if (parent.outlook().covers(witnessRound)) {
-                endorsed.fillFrom(parent.outlook().of(witnessRound).endorsed());
-            }
+    /**
+     * It endorses the first witness of each creator that its parents do; the self-parent comes first, so an honest
+     * creator never changes its mind. It strongly sees what a parent does, and what a supermajority of creators endorse
+     * in their newest events.
+     */
+    Sight sight(long witnessRound) {
+        Sight sight = inherited(witnessRound);
+        // Only a creator with an endorsed witness can have one strongly seen, and never a second.
+        if (sight.stronglySeen().size() < sight.endorsed().size()) {
+            List<Witnesses> endorsements = newest.endorsements(witnessRound, creator);
+            endorsements.add(sight.endorsed());
+            Witnesses counted = Witnesses.commonTo(Rules.supermajorityOf(rosterSize), endorsements, rosterSize);
+            Invariant.H1.check(counted.agreesWith(sight.stronglySeen()), round);
+            sight.stronglySeen().fillFrom(counted);
         }
-        return endorsed;
+        return sight;
     }
 
-    /** It strongly sees what a supermajority of creators endorse in their newest events, and what a parent does. */
-    Sight sight(long witnessRound) {
-        Witnesses endorsed = endorsed(witnessRound);
-        List<Witnesses> endorsements = newest.endorsements(witnessRound, creator);
-        endorsements.add(endorsed);
-        Witnesses stronglySeen = Witnesses.commonTo(Rules.supermajorityOf(rosterSize), endorsements, rosterSize);
+    /** What its parents endorse and strongly see, taken in their order. */
+    Sight inherited(long witnessRound) {
+        var sight = Sight.blind(rosterSize);
         for (View parent : parents) {
             if (parent.outlook().covers(witnessRound)) {
-                stronglySeen.fillFrom(parent.outlook().of(witnessRound).stronglySeen());
+                Sight theirs = parent.outlook().of(witnessRound);
+                sight.endorsed().fillFrom(theirs.endorsed());
+                sight.stronglySeen().fillFrom(theirs.stronglySeen());
             }
         }
-        return new Sight(endorsed, stronglySeen);
+        return sight;
     }
 
     /** Finishes the work for an event that is admitted. A witness endorses itself, whatever its parents do. */

@@ -2,49 +2,43 @@ package coop.tidewater.hashgraph;
 
 import coop.tidewater.protocol.event.Slot;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Each creator's newest event among an event's ancestors, if that is in the event's round or the one before. */
+/**
+ * Each creator's newest event among an event's ancestors, if that is in the event's round or the one before.
+ *
+ * <p>Merging these is the one step that costs parents × roster. So the slots are kept as rows of bits, a bit per
+ * creator, and are compared 64 creators at a time.
+ */
 final class Newest {
-    private static final int RANKS_PER_ROUND = Slot.MAX_INDEX + 1;
-    private static final int POSITION_BITS = 16;
-    private static final int LAST_POSITION = (1 << POSITION_BITS) - 1;
+    // The rows: whether there is such an event, whether it is of the later round, and the binary digits of its index.
+    private static final int PRESENT = 0;
+    private static final int LATER_ROUND = 1;
+    private static final int FIRST_DIGIT = 2;
 
-    /** Slots in brief: 0 for none, then the indexes of the round before, then those of the event's own round. */
-    private final short[] ranks;
-
+    private final int wordsPerRow;
     private final @Nullable Outlook[] outlooks;
+    private long[] bits;
 
     /** Takes, for each creator, the highest slot that any parent has for it. A tie goes to the earlier parent. */
     Newest(long round, List<View> parents, int rosterSize) {
-        int[] bids = new int[rosterSize];
-        for (int position = 0; position < parents.size(); position++) {
-            View parent = parents.get(position);
-            int handicap = parent.round() == round ? 0 : RANKS_PER_ROUND << POSITION_BITS;
-            raise(bids, parent.newest().ranks, LAST_POSITION - position - handicap);
-        }
-        ranks = new short[rosterSize];
+        wordsPerRow = Math.ceilDiv(rosterSize, Long.SIZE);
         outlooks = new Outlook[rosterSize];
-        for (int creator = 0; creator < rosterSize; creator++) {
-            ranks[creator] = (short) (bids[creator] >> POSITION_BITS);
-            if (ranks[creator] > 0) {
-                View winner = parents.get(LAST_POSITION - (bids[creator] & LAST_POSITION));
-                outlooks[creator] = winner.newest().outlooks[creator];
-            }
-        }
-    }
-
-    /** The one loop that runs parents × roster times. It has no branch, so the compiler makes it vector code. */
-    private static void raise(int[] bids, short[] ranks, int offset) {
-        for (int creator = 0; creator < bids.length; creator++) {
-            bids[creator] = Math.max(bids[creator], (ranks[creator] << POSITION_BITS) + offset);
+        bits = new long[FIRST_DIGIT * wordsPerRow];
+        for (View parent : parents) {
+            takeHigher(parent.newest(), parent.round() == round);
         }
     }
 
     /** The event itself stands for its own creator. */
     void setOwn(Slot slot, Outlook outlook) {
-        ranks[slot.creator()] = (short) (1 + RANKS_PER_ROUND + slot.index());
+        long creatorBit = 1L << slot.creator();
+        int rows = slot.index() << FIRST_DIGIT | 1 << LATER_ROUND | 1 << PRESENT;
+        for (int at = slot.creator() / Long.SIZE; at < bits.length || rows != 0; at += wordsPerRow, rows >>= 1) {
+            replace(at, creatorBit, (rows & 1) == 1 ? creatorBit : 0);
+        }
         outlooks[slot.creator()] = outlook;
     }
 
@@ -58,5 +52,55 @@ final class Newest {
             }
         }
         return endorsements;
+    }
+
+    private void takeHigher(Newest parent, boolean sameRound) {
+        int length = Math.max(bits.length, parent.bits.length);
+        for (int word = 0; word < wordsPerRow; word++) {
+            int presentAt = PRESENT * wordsPerRow + word;
+            int laterAt = LATER_ROUND * wordsPerRow + word;
+            int digitsAt = FIRST_DIGIT * wordsPerRow + word;
+            // For a parent of the round before, its later round is our earlier one, and its earlier one is too old.
+            long present = parent.bits[sameRound ? presentAt : laterAt];
+            long later = sameRound ? parent.bits[laterAt] : 0;
+
+            long higher = 0;
+            for (int at = digitsAt; at < length; at += wordsPerRow) {
+                higher = exceeds(parent.wordAt(at), wordAt(at), higher);
+            }
+            higher = present & exceeds(present, bits[presentAt], exceeds(later, bits[laterAt], higher));
+            if (higher == 0) {
+                continue;
+            }
+            replace(presentAt, higher, present);
+            replace(laterAt, higher, later);
+            for (int at = digitsAt; at < length; at += wordsPerRow) {
+                replace(at, higher, parent.wordAt(at));
+            }
+            for (; higher != 0; higher &= higher - 1) {
+                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(higher);
+                outlooks[creator] = parent.outlooks[creator];
+            }
+        }
+    }
+
+    /** Where one number is above another, given one digit of each and the answer for all their lower digits. */
+    private static long exceeds(long digit, long otherDigit, long belowThem) {
+        return (digit & ~otherDigit) | (~(digit ^ otherDigit) & belowThem);
+    }
+
+    private long wordAt(int at) {
+        return at < bits.length ? bits[at] : 0;
+    }
+
+    /** Rows are added only for digits that are not 0, so a liar's high indexes stop costing after two rounds. */
+    private void replace(int at, long mask, long word) {
+        if (at >= bits.length) {
+            if ((word & mask) == 0) {
+                return;
+            }
+            bits = Arrays.copyOf(bits, (at / wordsPerRow + 1) * wordsPerRow);
+        }
+        bits[at] = (bits[at] & ~mask) | (word & mask);
     }
 }

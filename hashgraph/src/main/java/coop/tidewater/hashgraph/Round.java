@@ -104,6 +104,12 @@ final class Round {
         return ref.equals(first.ref()) ? firstVertices[cellOf(ref.packedSlot())] : forks.get(ref);
     }
 
+    /** Touches one table only: with a shared memo this is most of what a node does for an event. */
+    boolean holds(EventRef ref) {
+        Event first = first(ref.packedSlot());
+        return first != null && (ref.equals(first.ref()) || forks.containsKey(ref));
+    }
+
     private int cellOf(long packedSlot) {
         int creator = Slot.creatorOf(packedSlot);
         return creator < rosterSize ? Slot.indexOf(packedSlot) * rosterSize + creator : Integer.MAX_VALUE;

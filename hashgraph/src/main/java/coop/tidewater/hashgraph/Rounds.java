@@ -34,6 +34,11 @@ final class Rounds {
         return round == null ? null : round.find(ref);
     }
 
+    boolean holds(EventRef ref) {
+        Round round = find(ref.round());
+        return round != null && round.holds(ref);
+    }
+
     /** An event that must be held, because a descendant is. */
     Vertex ancestor(EventRef ref) {
         Vertex ancestor = find(ref);

@@ -2,7 +2,7 @@ package coop.tidewater.hashgraph;
 
 /** What one event makes of the witnesses of one round. It depends on no ancestor below that round. */
 record Sight(Witnesses endorsed, Witnesses stronglySeen) {
-    /** Stands in for the sight of a round that is below the floor, which nothing will ask for. */
+    /** Of no witness at all. */
     static Sight blind(int rosterSize) {
         return new Sight(new Witnesses(rosterSize), new Witnesses(rosterSize));
     }

@@ -19,11 +19,6 @@ final class Vertex {
         this.view = view;
     }
 
-    /** Its sight of the round before its own, by which a witness votes. */
-    Sight previous() {
-        return view.outlook().previous();
-    }
-
     @Override
     public String toString() {
         return event.toString();

@@ -108,7 +108,10 @@ public class OrderBenchmark {
     }
 
     private static long heapBytes() {
-        System.gc();
+        // The serial collector compacts fully only every fourth time.
+        for (int i = 0; i < 4; i++) {
+            System.gc();
+        }
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 }
