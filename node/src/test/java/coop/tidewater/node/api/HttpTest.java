@@ -1,0 +1,226 @@
+package coop.tidewater.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(120)
+class HttpTest {
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private ScriptedNode node;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = new ScriptedNode();
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+        http.shutdownNow();
+    }
+
+    private HttpRequest.Builder to(String path) {
+        return HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + node.api.address().getPort() + path));
+    }
+
+    private HttpResponse<String> get(String path) {
+        return http.sendAsync(to(path).build(), BodyHandlers.ofString()).join();
+    }
+
+    private CompletableFuture<HttpResponse<String>> post(String path, String body) {
+        return http.sendAsync(to(path).POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
+    }
+
+    private static String asJson(Action action) {
+        return "{\"action\": \"" + HexFormat.of().formatHex(action.bytes()) + "\"}";
+    }
+
+    private static JsonNode json(String text) {
+        return JsonMapper.shared().readTree(text);
+    }
+
+    private static void assertProblem(HttpResponse<String> response, Code code) {
+        assertThat(response.statusCode()).isEqualTo(code.httpStatus());
+        assertThat(response.headers().firstValue("content-type")).contains("application/problem+json");
+        assertThat(response.headers().firstValue("retry-after").isPresent()).isEqualTo(code.isPassing());
+        assertThat(json(response.body()).get("type").asString()).isEqualTo("urn:commons:problem:" + code.slug());
+    }
+
+    @Test
+    void aReceiptInJsonCarriesItsProof() throws Exception {
+        var response = post("/v1/actions", asJson(node.payment(0)));
+        Receipt receipt = node.orderSubmitted(1).receipt(0);
+
+        JsonNode body = json(response.join().body());
+        assertThat(body.get("outcome").asString()).isEqualTo("done");
+        assertThat(Decoder.whole(HexFormat.of().parseHex(body.get("proof").asString()), Receipt::decode))
+                .isEqualTo(receipt);
+    }
+
+    @Test
+    void aBatchAnswersEachRequestAsSoonAsItCan() throws Exception {
+        String batch = "[" + asJson(node.payment(0)) + ", {\"action\": \"01\"}, {\"get\": \"/v1/accounts/99\"}]";
+        Iterator<JsonNode> lines = http.send(
+                        to("/v1/batch").POST(BodyPublishers.ofString(batch)).build(), BodyHandlers.ofLines())
+                .body()
+                .map(HttpTest::json)
+                .iterator();
+
+        assertThat(List.of(lines.next(), lines.next()))
+                .extracting(line -> line.get("index").asInt())
+                .containsOnly(1, 2);
+        node.orderSubmitted(1);
+        assertThat(lines.next().get("position").asInt()).isEqualTo(1);
+        assertThat(lines).isExhausted();
+    }
+
+    @Test
+    void aBinaryBatchSharesOneHeader() throws Exception {
+        var requests = new Encoder();
+        IntStream.range(0, 3)
+                .forEach(tag -> new Request.Tagged(
+                                tag, new Request.Submit(node.payment(0).toItem()))
+                        .encode(requests));
+        var response = http.sendAsync(
+                to("/v1/batch?rosters=1")
+                        .header("content-type", Http.BINARY)
+                        .POST(BodyPublishers.ofByteArray(requests.toBytes()))
+                        .build(),
+                BodyHandlers.ofByteArray());
+        node.orderSubmitted(3);
+
+        var in = new Decoder(response.join().body());
+        Anchor anchor = ((Frame.At) Frame.decode(in, null)).anchor();
+        for (int count = 0; count < 3; count++) {
+            assertThat(((Frame.Reply) Frame.decode(in, anchor)).response()).isInstanceOf(Response.Receipted.class);
+        }
+        in.finish();
+    }
+
+    @Test
+    void badRequestsGetProblems() {
+        Action used = node.payment(0);
+        node.order(List.of(used));
+
+        for (String body :
+                List.of("", "{", "[]", "{\"action\": 1}", "{\"action\": \"xyz\"}", "{\"action\": \"0102\"}")) {
+            assertProblem(post("/v1/actions", body).join(), Code.MALFORMED);
+            assertProblem(post("/v1/batch", body).join(), Code.MALFORMED);
+        }
+        for (String path : List.of(
+                "accounts/x",
+                "accounts/1-00",
+                "posts/-1",
+                "receipts/ab",
+                "epochs?from=x",
+                "spaces/0?min_position=",
+                "stream")) {
+            assertProblem(get("/v1/" + path), Code.MALFORMED);
+        }
+        for (String path :
+                List.of("/nowhere", "/v1/", "/v1/accounts", "/v1/accounts/1/2", "/v1/receipts/" + Hash.ZERO)) {
+            assertProblem(get(path), Code.NOT_FOUND);
+        }
+        assertProblem(
+                post("/v1/actions", "0".repeat(Request.MAX_MESSAGE_BYTES + 1)).join(), Code.TOO_LARGE);
+        Action rival = Action.sign(node.network, 0, ScriptedNode.KEY, used.number(), new Operation.Join(0));
+        assertProblem(post("/v1/actions", asJson(rival)).join(), Code.ALREADY_USED);
+        node.full = true;
+        assertProblem(post("/v1/actions", asJson(node.payment(0))).join(), Code.OVERLOADED);
+        node.phase = NodeStatus.Phase.HALTED;
+        List.of("/v1/accounts/0", "/health", "/ready").forEach(path -> assertProblem(get(path), Code.NOT_READY));
+    }
+
+    @Test
+    void theLargestNumbersAreAnsweredLikeAnyOthers() {
+        for (String path : List.of("accounts/", "spaces/", "posts/", "blocks?from=", "epochs?from=")) {
+            assertThat(get("/v1/" + path + "9".repeat(18)).statusCode())
+                    .as(path)
+                    .isEqualTo(200);
+        }
+        assertThat(get("/v1/blocks?from=0").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void everyReadIsAsTheOpenApiDocumentSays() {
+        Action action = node.payment(0);
+        node.order(List.of(action));
+        node.admitAnotherSeat();
+        JsonNode document = json(get("/openapi.json").body());
+
+        for (var path : document.get("paths").properties()) {
+            JsonNode schema = path.getValue().at("/get/responses/200/content/application~1json/schema");
+            if (!schema.isMissingNode()) {
+                var response = get(
+                        path.getKey().replace("{id}", action.id().toString()).replaceAll("\\{\\w+}", "0"));
+                assertThat(response.statusCode()).as(path.getKey()).isEqualTo(200);
+                assertFits(json(response.body()), schema, document);
+            }
+        }
+        assertFits(json(get("/nowhere").body()), document.at("/components/schemas/Problem"), document);
+        assertThat(get("/metrics").body()).contains("commons_api_reads_total 5.0");
+        assertThat(get("/").body()).contains("Commons Ledger");
+    }
+
+    private static void assertFits(JsonNode value, JsonNode schema, JsonNode document) {
+        if (schema.has("$ref")) {
+            assertFits(value, document.at(schema.get("$ref").asString().substring(1)), document);
+        } else if (schema.has("oneOf")) {
+            assertFits(value, schema.at("/oneOf/0"), document);
+        } else if (schema.has("items")) {
+            value.forEach(element -> assertFits(element, schema.get("items"), document));
+        } else if (schema.has("properties")) {
+            assertThat(value.propertyNames())
+                    .containsAll(schema.get("required")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList())
+                    .isSubsetOf(schema.get("properties").propertyNames());
+            value.forEachEntry(
+                    (name, field) -> assertFits(field, schema.get("properties").get(name), document));
+        }
+    }
+
+    @Test
+    void aPortInUseIsAClearError() {
+        assertThatThrownBy(() ->
+                        ApiServer.start(node.api.address(), node.ledger, node, Runnable::run, new PrometheusRegistry()))
+                .hasMessageContaining(
+                        "cannot serve clients on 127.0.0.1:%d",
+                        node.api.address().getPort());
+    }
+}

@@ -1,0 +1,238 @@
+package coop.tidewater.node.api;
+
+import static coop.tidewater.node.api.ScriptedNode.failureOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client library against a node that lies. It is here because lies worth telling are made from a real ledger's proofs. */
+@Timeout(120)
+class LyingNodeTest {
+    private static final Patience BRISK = new Patience(Duration.ofMillis(100), Duration.ofMinutes(1));
+    private static final Query<Account> PAYEE = new Query.OfAccount(1);
+
+    private final Transport transport = new Transport(1);
+    private final Liar liar = new Liar();
+    private ScriptedNode node;
+    private Action paid;
+    private Receipt receipt;
+    private Answer beforePayment;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = new ScriptedNode();
+        beforePayment = node.ledger.read(PAYEE);
+        paid = node.payment(0);
+        receipt = node.order(List.of(paid, node.payment(2), node.payment(3))).receipt(0);
+    }
+
+    @AfterEach
+    void stop() {
+        transport.close();
+        liar.close();
+        node.close();
+    }
+
+    private <T> CompletableFuture<T> askLiar(Function<NodeClient, CompletableFuture<T>> ask) {
+        NodeClient client = transport.connect(liar.address(), new Verifier(node.network));
+        return ask.apply(client).whenComplete((_, _) -> client.close());
+    }
+
+    private void assertCaught(Response lie, Function<NodeClient, CompletableFuture<?>> ask) {
+        liar.alwaysSays(node.ledger, lie);
+        assertThat(failureOf(askLiar(client -> ask.apply(client))).code()).isEqualTo(Code.FORGED);
+    }
+
+    private LedgerClient liarFirst(Patience patience) {
+        return new LedgerClient(node.network, List.of(liar.address(), node.api.address()), patience);
+    }
+
+    @Test
+    void noChangedByteOfAReceiptOrAReadPasses() {
+        var read = new Query.OfNewestPost(ScriptedNode.SQUARE);
+        assertEveryByteCounts(new Response.Receipted(receipt), client -> client.submit(paid));
+        assertEveryByteCounts(new Response.Value(node.ledger.read(read)), client -> client.read(read, 0));
+    }
+
+    private void assertEveryByteCounts(Response truth, Function<NodeClient, CompletableFuture<?>> ask) {
+        byte[] honest = Liar.frames(node.ledger, 0, truth);
+        liar.script = _ -> honest;
+        askLiar(client -> ask.apply(client)).join();
+        var genesis = new Encoder();
+        new Frame.Founding(node.ledger.genesis()).encode(genesis);
+        for (int index = genesis.size() - 1; index < honest.length; index++) {
+            byte[] changed = honest.clone();
+            changed[index] ^= (byte) (1 << index % Byte.SIZE);
+            liar.script = _ -> changed;
+            failureOf(askLiar(client -> ask.apply(client)));
+        }
+    }
+
+    @Test
+    void aTrueAnswerToAnotherQuestionIsCaught() {
+        assertCaught(new Response.Receipted(receipt), client -> client.submit(node.payment(0)));
+        assertCaught(new Response.Receipted(receipt), client -> client.read(PAYEE, 0));
+        assertCaught(new Response.Value(node.ledger.read(new Query.OfAccount(2))), client -> client.read(PAYEE, 0));
+        assertCaught(new Response.Value(node.ledger.read(new Query.OfAccount(99))), client -> client.read(PAYEE, 0));
+        assertCaught(new Response.Value(beforePayment), client -> client.read(PAYEE, 1));
+        assertCaught(
+                new Response.Closed(node.ledger.read(new Query.OfAccount(0))),
+                client -> client.submit(node.payment(0)));
+        assertCaught(new Response.Blocks(node.ledger.blocks(1, 1)), client -> client.blocks(2));
+    }
+
+    @Test
+    void aBlockNeedsASupermajority() {
+        BlockHeader header = receipt.block().header();
+        assertCaught(
+                new Response.Receipted(new Receipt(receipt.inclusion(), node.signed(header, 2))),
+                client -> client.submit(paid));
+        assertCaught(
+                new Response.Value(new Answer(node.ledger.read(PAYEE).proof(), new Anchor(header, Optional.empty()))),
+                client -> client.read(PAYEE, 0));
+    }
+
+    @Test
+    void aRosterMustBeNamedByTheOneBeforeAndHasNoSayAfterItsEpoch() {
+        node.admitAnotherSeat();
+        EpochChange real = node.ledger.epochChanges(0, 1).getFirst();
+        BlockHeader last = real.lastBlock().header();
+        var late = new BlockHeader(
+                last.height() + 1,
+                0,
+                last.round() + 1,
+                last.position(),
+                0,
+                0,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Optional.empty());
+        var verifier = new Verifier(node.network);
+        verifier.learn(node.ledger.genesis());
+
+        var usurpers = new Roster(1, List.of(ScriptedNode.candidate(0).seat()));
+        assertThatThrownBy(() -> verifier.learn(new EpochChange(real.lastBlock(), usurpers)))
+                .isInstanceOf(LedgerException.class);
+        assertThatThrownBy(() -> verifier.learn(new EpochChange(node.signed(last, 2), real.next())))
+                .isInstanceOf(LedgerException.class);
+        verifier.learn(real);
+        assertThat(verifier.verified(node.signed(late, 4))).isEmpty();
+    }
+
+    @Test
+    void aSpoiledCertificateOnAKnownBlockNeverEndsUpInAReceipt() {
+        var verifier = new Verifier(node.network);
+        transport.connect(node.api.address(), verifier).read(PAYEE, 0).join();
+        liar.alwaysSays(
+                node.ledger,
+                new Response.Receipted(new Receipt(
+                        receipt.inclusion(), node.signed(receipt.block().header(), 1))));
+
+        assertThat(transport.connect(liar.address(), verifier).submit(paid).join())
+                .isEqualTo(receipt);
+    }
+
+    @Test
+    void aMemberWhoseNodeLiesIsServedByAnother() {
+        List<Runnable> lies = List.of(
+                () -> liar.script = _ -> new byte[0],
+                () -> liar.script = _ -> new byte[] {99},
+                () -> liar.alwaysSays(node.ledger, new Problem(Code.BAD_SIGNATURE, "")),
+                () -> liar.alwaysSays(node.ledger, new Response.Closed(node.ledger.read(new Query.OfAccount(0)))));
+        for (Runnable lie : lies) {
+            lie.run();
+            try (LedgerClient client = liarFirst(new Patience(Duration.ofSeconds(1), Duration.ofMinutes(1)))) {
+                assertThat(client.submit(paid).join()).isEqualTo(receipt);
+            }
+        }
+        assertThat(liar.asked).hasPositiveValue();
+    }
+
+    @Test
+    void aReadNeverGoesBehindAReceipt() {
+        liar.script = request -> Liar.frames(
+                node.ledger,
+                request.tag(),
+                request.request() instanceof Request.Submit
+                        ? new Response.Receipted(receipt)
+                        : new Response.Value(beforePayment));
+        try (LedgerClient client = liarFirst(new Patience(Duration.ofMinutes(1), Duration.ofMinutes(1)))) {
+            client.submit(paid).join();
+
+            assertThat(client.read(PAYEE).join().position()).isEqualTo(3);
+            assertThat(liar.asked).hasValue(2);
+        }
+    }
+
+    @Test
+    void aRefusalIsBelievedOnlyFromEnoughNodes() {
+        Action stranger = Action.sign(node.network, 0, SigningKey.generate(), 9, new Operation.Transfer(1, 1));
+        liar.alwaysSays(node.ledger, new Problem(Code.WRONG_KEY, ""));
+        try (LedgerClient client = liarFirst(BRISK)) {
+            assertThat(failureOf(client.submit(stranger)).code()).isEqualTo(Code.WRONG_KEY);
+        }
+        liar.script = _ -> new byte[0];
+        try (LedgerClient client = liarFirst(new Patience(BRISK.askAnotherAfter(), Duration.ofSeconds(1)))) {
+            assertThat(failureOf(client.submit(stranger)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+        }
+    }
+
+    @Test
+    void aReceiptFileVerifiesOfflineAcrossEpochsAndNoByteOfItCanChange() {
+        node.admitAnotherSeat();
+        Action later = node.payment(0);
+        node.order(List.of(later));
+        byte[] file;
+        try (var client = new LedgerClient(node.network, List.of(node.api.address()))) {
+            file = client.fileOf(later, client.submit(later).join()).bytes();
+        }
+
+        assertThat(ReceiptFile.fromBytes(file).verify(node.network).size()).isEqualTo(5);
+        for (int index = 0; index < file.length; index += 3) {
+            byte[] changed = file.clone();
+            changed[index] ^= 1;
+            assertThatThrownBy(() -> ReceiptFile.fromBytes(changed).verify(node.network))
+                    .isInstanceOfAny(MalformedException.class, UnprovedException.class);
+        }
+    }
+}

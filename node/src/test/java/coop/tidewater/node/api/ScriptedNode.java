@@ -1,0 +1,186 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Role;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A real ledger behind a real API, in which the test does the ordering and holds all four seats' keys. */
+final class ScriptedNode implements Host, AutoCloseable {
+    static final long BALANCE = 1_000_000_000;
+    static final long SQUARE = 0;
+    static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
+    static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    final Ledger ledger;
+    final Hash network;
+    final ApiServer api;
+    final BlockingQueue<Item> submitted = new LinkedBlockingQueue<>();
+    final BlockingQueue<Item> settled = new LinkedBlockingQueue<>();
+    volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
+    volatile boolean full;
+    long timeMillis = 1000;
+
+    private final int members;
+    private final ExecutorService signatures = Executors.newFixedThreadPool(4, new DefaultThreadFactory("signatures"));
+    private final Map<Long, Long> nextNumbers = new HashMap<>();
+
+    ScriptedNode() throws IOException {
+        this(8);
+    }
+
+    /** All members have the same key, which the ledger allows. */
+    ScriptedNode(int members) throws IOException {
+        this.members = members;
+        var store = new MemoryStore();
+        try (Founding founding = Founding.inStore(store, timeMillis)) {
+            IntStream.range(0, members).forEach(_ -> founding.addAccount(Account.member(KEY.publicKey(), 0, BALANCE)));
+            founding.grant(0, founding.addSpace("square", true), Role.ADMIN);
+            founding.addPost(SQUARE, 0, "first".getBytes(UTF_8));
+            var roster = new Roster(
+                    0,
+                    IntStream.range(0, 4).mapToObj(id -> candidate(id).seat()).toList());
+            ledger = Ledger.open(founding.finish("test", roster, Genesis.Discipline.STANDARD), store);
+        }
+        network = ledger.genesis().hash();
+        api = ApiServer.start(ANY_PORT, ledger, this, signatures, new PrometheusRegistry());
+    }
+
+    static NodeKeys keysOf(int id) {
+        return NodeKeys.fromPhrase("node " + id);
+    }
+
+    private static SigningKey operatorKey(int id) {
+        return NodeKeys.fromPhrase("operator " + id).nodeKey();
+    }
+
+    static Candidate candidate(int id) {
+        Seat seat = keysOf(id).seat(id, operatorKey(id).publicKey(), Address.loopback(id + 1));
+        return new Candidate(seat, keysOf(id).blockKey().provePossession());
+    }
+
+    Action sign(long signer, Operation operation) {
+        SigningKey key = signer < members ? KEY : operatorKey((int) signer - members);
+        return Action.sign(network, signer, key, nextNumbers.merge(signer, 1L, Long::sum) - 1, operation);
+    }
+
+    Action payment(long signer) {
+        return sign(signer, new Operation.Transfer(1, 1));
+    }
+
+    /** Waits for that many actions from clients, and makes a block of them. */
+    Receipts orderSubmitted(int count) throws InterruptedException {
+        var actions = new ArrayList<Action>();
+        while (actions.size() < count) {
+            actions.add(Action.of(submitted.take().bytes()));
+        }
+        return order(actions);
+    }
+
+    Receipts order(List<Action> actions) {
+        Roster roster = ledger.roster();
+        var event = new CheckedEvent(Hash.ZERO, roster.epoch(), actions, List.of());
+        BlockHeader header = ledger.apply(roster.epoch(), ledger.applied().nextRound(), timeMillis, List.of(event))
+                .orElseThrow()
+                .header();
+        Receipts receipts = ledger.certify(signed(header, roster.supermajority()));
+        api.certified(receipts);
+        return receipts;
+    }
+
+    CertifiedHeader signed(BlockHeader header, int signerCount) {
+        var signers = new BitSet();
+        signers.set(0, signerCount);
+        List<BlsSignature> shares = signers.stream()
+                .mapToObj(id -> keysOf(id).blockKey().sign(header.hash(network)))
+                .toList();
+        return new CertifiedHeader(
+                header, new Certificate(signers, Bls.aggregate(shares).orElseThrow()));
+    }
+
+    /** Ends the epoch. */
+    void admitAnotherSeat() {
+        int seats = ledger.roster().size();
+        long proposal = ledger.governance().proposalCount();
+        var actions =
+                new ArrayList<>(List.of(sign(members, new Operation.Propose(new Change.Admit(candidate(seats))))));
+        IntStream.range(1, 4).forEach(id -> actions.add(sign(members + id, new Operation.Approve(proposal))));
+        actions.add(sign(members, new Operation.Enact(proposal)));
+        assertThat(order(actions).block().header().endsEpoch()).isTrue();
+    }
+
+    @Override
+    public NodeStatus status() {
+        return new NodeStatus(0, phase, "", 3, 0, 0);
+    }
+
+    @Override
+    public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+        if (full) {
+            refused.accept(actions);
+        } else {
+            submitted.addAll(actions);
+        }
+    }
+
+    @Override
+    public void settle(List<Item> actions) {
+        settled.addAll(actions);
+    }
+
+    static LedgerException failureOf(CompletableFuture<?> future) {
+        Throwable failure = future.handle((_, thrown) -> thrown).join();
+        assertThat(failure).as("the failure").isNotNull();
+        return (LedgerException) (failure instanceof CompletionException ? failure.getCause() : failure);
+    }
+
+    @Override
+    public void close() {
+        api.close();
+        signatures.close();
+        ledger.close();
+    }
+}
