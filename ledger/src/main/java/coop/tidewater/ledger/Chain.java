@@ -95,6 +95,7 @@ final class Chain {
                 body.evidence().add(piece);
             }
         }
+        state.prefetch(actions);
         for (Action action : actions) {
             rules.apply(action).ifPresent(outcome -> body.entries().add(new BlockBody.Entry(action, outcome)));
         }

@@ -21,7 +21,7 @@ final class Outcomes {
     Outcomes(List<BlockBody.Entry> entries) {
         this.outcomes = new Outcome[entries.size()];
         var allIds = new Encoder(entries.size() * Hash.BYTES);
-        var leaves = new Run.Builder(Table.BLOCK_BODIES);
+        var leaves = new Run.Builder(Table.BLOCK_BODIES, outcomes.length, Hash.BYTES + Integer.BYTES);
         for (int i = 0; i < outcomes.length; i++) {
             BlockBody.Entry entry = entries.get(i);
             outcomes[i] = entry.outcome();

@@ -19,8 +19,8 @@ import java.util.function.LongFunction;
  * Its answers are only hints, which is why neither a collision nor a bucket left from the last lap can do harm.
  */
 final class ReceiptIndex {
-    /** With a checkpoint every 2^18 actions this is 33 million of them: 14 minutes at 40,000 a second. */
-    static final int SEGMENTS = 128;
+    /** With a checkpoint every 2^17 actions this is 33 million of them: 14 minutes at 40,000 a second. */
+    static final int SEGMENTS = 256;
 
     static final int BUCKETS = 1024;
 

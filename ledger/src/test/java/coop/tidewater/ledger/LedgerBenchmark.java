@@ -42,7 +42,7 @@ final class LedgerBenchmark {
     private static final int RATE = 40_000;
     private static final int SPACES = 30_000;
     private static final int TREASURIES = 300;
-    private static final int BODY_BYTES = 189;
+    private static final int BODY_BYTES = Integer.getInteger("bodyBytes", 189);
     private static final int CERTIFICATE_LAG_BLOCKS = 2;
     private static final int WARM_UP_SECONDS = 10;
     private static final PublicKey KEY = Town.keyOf(0).publicKey();

@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /**
  * One of the state's arrays, wholly in memory. The writer sees three layers: the records that the open block has
  * touched, over those of the blocks that are not yet certified, over the certified ones. Readers see only the last.
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
+    private static final int USUAL_RECORD_BYTES = 64;
+
     private final Table table;
     private final Function<Decoder, T> decode;
     private final TrailingTree tree = new TrailingTree();
@@ -52,6 +55,10 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return number < count ? Optional.of(touched.computeIfAbsent(number, this::untouched)) : Optional.empty();
     }
 
+    void prefetch(int count, IntToLongFunction numbers) {
+        certified.prefetch(count, numbers);
+    }
+
     private T untouched(long number) {
         return Decoder.whole(Run.find(uncertifiedNewestFirst, number).orElseGet(() -> certified.get(number)), decode);
     }
@@ -69,7 +76,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     /** Closes the open block. */
     StateSummary.Extent seal() {
-        var changes = new Run.Builder(table);
+        var changes = new Run.Builder(table, touched.size(), USUAL_RECORD_BYTES);
         for (long number :
                 touched.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
             changes.add(number, Objects.requireNonNull(touched.get(number))::encode);

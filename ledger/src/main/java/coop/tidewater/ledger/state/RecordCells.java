@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 
 /** An array of encoded records. Most fit in a cell, and are overwritten in place; the few long ones lie beside. */
 public final class RecordCells {
@@ -31,7 +32,15 @@ public final class RecordCells {
                 : Arrays.copyOfRange(chunk, start, start + length);
     }
 
+    /** Only for speed. Numbers that have no record are passed over. */
+    void prefetch(int count, IntToLongFunction numbers) {
+        var held = new int[size == 0 ? 0 : count];
+        Arrays.setAll(held, i -> (int) Math.min(numbers.applyAsLong(i), size - 1));
+        cells.prefetch(held);
+    }
+
     public void set(Run records) {
+        prefetch(records.size(), records::key);
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

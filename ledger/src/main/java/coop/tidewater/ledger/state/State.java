@@ -7,6 +7,7 @@ import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
@@ -91,6 +92,14 @@ public final class State implements Records {
     public void setGovernance(Governance changed) {
         governance = changed;
         governanceArray.set(0, changed);
+    }
+
+    /** Changes nothing, but makes these actions quicker to apply. */
+    public void prefetch(List<Action> actions) {
+        accounts.prefetch(actions.size(), i -> actions.get(i).signer());
+        accounts.prefetch(
+                actions.size(),
+                i -> actions.get(i).operation() instanceof Operation.Transfer transfer ? transfer.recipient() : 0);
     }
 
     /** Closes the open block, and gives its state root. */

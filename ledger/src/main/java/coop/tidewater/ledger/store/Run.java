@@ -84,13 +84,20 @@ public final class Run {
     /** Takes records in ascending order of key. */
     public static final class Builder {
         private final Table table;
-        private final Encoder values = new Encoder();
-        private long[] keys = new long[4];
-        private int[] ends = new int[4];
+        private final Encoder values;
+        private long[] keys;
+        private int[] ends;
         private int size;
 
         public Builder(Table table) {
+            this(table, 1, 0);
+        }
+
+        public Builder(Table table, int expectedRecords, int expectedRecordBytes) {
             this.table = table;
+            this.values = new Encoder(expectedRecords * expectedRecordBytes);
+            this.keys = new long[Math.max(1, expectedRecords)];
+            this.ends = new int[keys.length];
         }
 
         public Builder add(long key, byte[] value) {

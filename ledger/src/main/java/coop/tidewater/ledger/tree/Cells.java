@@ -7,11 +7,14 @@ import java.util.Arrays;
  * garbage collector need not look into; a few of them take a few bytes.
  */
 public final class Cells {
-    private static final int CHUNK_BITS = 12;
+    private static final int CHUNK_BITS = 11;
     private static final int CELLS_PER_CHUNK = 1 << CHUNK_BITS;
 
     private final int widthBytes;
     private byte[][] chunks = {new byte[0]};
+
+    @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
+    private int prefetched;
 
     public Cells(int widthBytes) {
         this.widthBytes = widthBytes;
@@ -34,7 +37,19 @@ public final class Cells {
         }
     }
 
-    /** The array that holds this cell. An even cell and the next are always side by side in it. */
+    /**
+     * Pulls these cells into the processor's cache. In a loop that does nothing else, many misses are
+     * under way at once; met one by one between hashes, they cost more than the hashes do.
+     */
+    public void prefetch(int[] cells) {
+        int sum = 0;
+        for (int cell : cells) {
+            sum += chunk(cell)[offset(cell)] + chunk(cell)[offset(cell) + widthBytes - 1];
+        }
+        prefetched = sum;
+    }
+
+    /** The array that holds this cell. */
     public byte[] chunk(int cell) {
         return chunks[cell >>> CHUNK_BITS];
     }

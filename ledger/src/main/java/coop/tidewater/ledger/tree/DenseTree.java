@@ -15,7 +15,9 @@ public final class DenseTree {
     /** Every node that one update changed, leaves first. It brings a copy of the tree along without any hashing. */
     record Patch(int size, List<Nodes> levels) {}
 
+    /** The leaves first. A cell holds two siblings, and so has the index of their parent. */
     private final List<Cells> levels = new ArrayList<>();
+
     private int size;
 
     public int size() {
@@ -72,15 +74,15 @@ public final class DenseTree {
 
     private Nodes parentsOf(Nodes children, int level, Hasher hasher) {
         var parents = new Nodes(children.parentIndexes());
-        Cells cells = levels.get(level);
+        Cells pairs = levels.get(level);
         int width = width(level);
         for (int i = 0; i < parents.indexes.length; i++) {
-            int left = 2 * parents.indexes[i];
-            if (left + 1 < width) {
-                hasher.node(cells.chunk(left), cells.offset(left), parents.hashes, i * Hash.BYTES);
+            int pair = parents.indexes[i];
+            if (2 * pair + 1 < width) {
+                hasher.node(pairs.chunk(pair), pairs.offset(pair), parents.hashes, i * Hash.BYTES);
             } else {
                 // The last node of a level may have no sibling, and then moves up unchanged.
-                System.arraycopy(cells.chunk(left), cells.offset(left), parents.hashes, i * Hash.BYTES, Hash.BYTES);
+                System.arraycopy(pairs.chunk(pair), pairs.offset(pair), parents.hashes, i * Hash.BYTES, Hash.BYTES);
             }
         }
         return parents;
@@ -88,13 +90,14 @@ public final class DenseTree {
 
     private void write(int level, Nodes nodes) {
         if (level == levels.size()) {
-            levels.add(new Cells(Hash.BYTES));
+            levels.add(new Cells(2 * Hash.BYTES));
         }
-        Cells cells = levels.get(level);
-        cells.reserve(width(level));
+        Cells pairs = levels.get(level);
+        pairs.reserve(width(level + 1));
+        pairs.prefetch(nodes.parentIndexes());
         for (int i = 0; i < nodes.indexes.length; i++) {
             int index = nodes.indexes[i];
-            System.arraycopy(nodes.hashes, i * Hash.BYTES, cells.chunk(index), cells.offset(index), Hash.BYTES);
+            System.arraycopy(nodes.hashes, i * Hash.BYTES, pairs.chunk(index / 2), offsetOf(index, pairs), Hash.BYTES);
         }
     }
 
@@ -103,7 +106,11 @@ public final class DenseTree {
     }
 
     private Hash node(int level, int index) {
-        Cells cells = levels.get(level);
-        return Hash.decode(new Decoder(cells.chunk(index), cells.offset(index), Hash.BYTES));
+        Cells pairs = levels.get(level);
+        return Hash.decode(new Decoder(pairs.chunk(index / 2), offsetOf(index, pairs), Hash.BYTES));
+    }
+
+    private static int offsetOf(int index, Cells pairs) {
+        return pairs.offset(index / 2) + (index % 2) * Hash.BYTES;
     }
 }

@@ -8,9 +8,11 @@ import java.util.Arrays;
 public final class Nodes {
     final int[] indexes;
     final byte[] hashes;
+    private final int[] parentIndexes;
 
     Nodes(int[] indexes) {
         this.indexes = indexes;
+        this.parentIndexes = parentsOf(indexes);
         this.hashes = new byte[indexes.length * Hash.BYTES];
     }
 
@@ -38,6 +40,10 @@ public final class Nodes {
     }
 
     int[] parentIndexes() {
+        return parentIndexes;
+    }
+
+    private static int[] parentsOf(int[] indexes) {
         var parents = new int[indexes.length];
         int count = 0;
         for (int index : indexes) {
