@@ -37,7 +37,9 @@ final class Checks {
 
     static <T> Reading<T> reading(Query<T> query, long minPosition, Response response) {
         Answer answer = expect(Response.Value.class, response).answer();
-        check(answer.position() >= minPosition, "the answer is older than was asked");
+        if (answer.position() < minPosition) {
+            throw new StaleAnswerException(answer.position());
+        }
         return new Reading<>(answer.open(query), answer.anchor().header());
     }
 

@@ -118,6 +118,10 @@ public final class History {
         return highestPosition;
     }
 
+    public long highestHeight() {
+        return blockAtHeight.keySet().stream().max(Long::compare).orElse(0L);
+    }
+
     public int size() {
         return size;
     }

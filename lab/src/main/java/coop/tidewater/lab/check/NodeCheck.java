@@ -25,12 +25,8 @@ public final class NodeCheck {
         }
     }
 
-    public void reached(int node, long position, long finalPosition) {
-        if (position < finalPosition) {
-            findings.add(
-                    Promise.P6,
-                    "node %d never proved that it had reached the final position, %d".formatted(node, finalPosition));
-        }
+    public void neverReached(int node, long finalPosition) {
+        findings.add(Promise.P6, "node %d never proved that it had reached the final position, %d".formatted(node, finalPosition));
     }
 
     public void neverServedAgain(int node, String fault) {

@@ -14,5 +14,10 @@ public enum Promise {
     P5,
     /** A fault costs time, never a right answer: every honest node serves again and reaches the final position. */
     P6,
-    CREDITS_CONSERVED
+    CREDITS_CONSERVED;
+
+    /** Its name in a report. */
+    public String label() {
+        return this == CREDITS_CONSERVED ? "credits_conserved" : name();
+    }
 }

@@ -8,6 +8,7 @@ import coop.tidewater.lab.workload.Traffic.Retry;
 import coop.tidewater.lab.workload.Traffic.Skews;
 import coop.tidewater.lab.workload.Workload.Batch;
 import coop.tidewater.lab.workload.Workload.Phase;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class WorkloadReader {
         }
         double sum = mix.values().stream().mapToDouble(Double::doubleValue).sum();
         fields.require(Math.abs(sum - 1) <= MIX_TOLERANCE, "*", "must sum to 1 over the known kinds, not to " + sum);
-        return Map.copyOf(mix);
+        return Collections.unmodifiableMap(mix);
     }
 
     private static Skews skews(Fields fields) {

@@ -150,7 +150,7 @@ class PlantedViolationsTest {
 
     @Test
     void aNodeStaysBehind() {
-        new NodeCheck(findings).reached(2, 99, 100);
+        new NodeCheck(findings).neverReached(2, 100);
         assertBroken(Promise.P6);
     }
 
@@ -164,10 +164,12 @@ class PlantedViolationsTest {
     @Test
     void aCreditAppears() {
         Balances balances = new Balances(new long[] {5, 5}, findings);
+        balances.proved(1, 6, 1);
+        balances.proved(0, 5, 2);
         balances.transferred(0, 1, 1, 1);
-        balances.proved(1, 6);
+        balances.reached(1);
         assertBroken();
-        balances.proved(0, 5);
+        balances.reached(2);
         assertBroken(Promise.CREDITS_CONSERVED);
     }
 

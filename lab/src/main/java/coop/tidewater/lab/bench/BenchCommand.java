@@ -1,0 +1,152 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.load.RunClock;
+import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.report.ShareRecord;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.WorkloadException;
+import coop.tidewater.protocol.Genesis;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench",
+        description = "Runs a workload against node processes on this machine, and checks every promise.",
+        footer = "It exits with 0 only if every promise was kept. For separate machines, see 'commons fleet'.")
+public final class BenchCommand implements Callable<Integer> {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration COUNTDOWN = Duration.ofSeconds(1);
+    /** A signal, or a change at the proxy, has taken effect within this. */
+    private static final double SETTLING_SECONDS = 0.1;
+    private static final int WARNINGS_SHOWN = 5;
+
+    @Mixin
+    private PlanOptions planOptions;
+
+    @Mixin
+    private NodeOptions nodeOptions;
+
+    @Mixin
+    private Output output;
+
+    @Option(names = "--wan", description = "Eight sites, round trips of 20 to 160 ms, 0.1%% loss, 200 Mbit/s a node.")
+    private boolean wide;
+
+    @Option(names = "--node-cores", paramLabel = "C", description = "Pins each node to C cores of its own.")
+    private @Nullable Integer nodeCores;
+
+    @Option(names = "--real-nodes", paramLabel = "1", description = "Not supported yet.")
+    private @Nullable Integer realNodes;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Where the run's temporary folder goes.")
+    private Path parentFolder = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--logs", paramLabel = "DIR", description = "Keeps the nodes' logs there.")
+    private @Nullable Path logs;
+
+    private final Findings findings = new Findings();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Plan plan = planOptions.plan();
+        requireSupported(plan);
+        output.requireWritable();
+        Cores cores = nodeCores == null ? Cores.shared(plan.nodes()) : Cores.pinned(plan.nodes(), nodeCores);
+        Map<String, Object> options = new LinkedHashMap<>();
+        ShareRecord record;
+        try (LocalNetwork network = new LocalNetwork(plan, wide, parentFolder)) {
+            output.progress("founding %,d members, %,d spaces and %s GB of posts".formatted(plan.workload().members(), plan.workload().spaces(), plan.workload().stateGigabytes()));
+            Genesis genesis = network.found(nodeOptions, cores, this::crashed);
+            try {
+                output.progress("starting " + plan.nodes() + " nodes");
+                network.start();
+                cores.confineRunner();
+                record = run(plan, network, genesis);
+            } finally {
+                tellOfLogs(network);
+            }
+            options.put("wan", wide);
+            options.put("node_cores", nodeCores);
+            options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, plan.nodes()));
+            options.put("node_settings", nodeOptions.settings());
+            options.put("machine_cores", Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));
+            options.put("proxy_tick_p99_ms", network.proxyTickP99Millis());
+        }
+        return output.report(plan, options, List.of(record));
+    }
+
+    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis) throws InterruptedException, ExecutionException {
+        try (var clients = new ClientMachine(plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress)) {
+            Instant deadline = Instant.now().plus(START_TIMEOUT);
+            List<Integer> unready = clients.awaitNodes(() -> Instant.now().isAfter(deadline) || !findings.violations().isEmpty());
+            if (!unready.isEmpty()) {
+                throw new IllegalStateException("nodes " + unready + " did not start to serve");
+            }
+            RunClock clock = RunClock.startingAt(Instant.now().plus(COUNTDOWN));
+            Timeline timeline = Timeline.of(plan);
+            FutureTask<Double> faults = new FutureTask<>(() -> inflict(timeline, network, clock));
+            Thread.ofPlatform().name("faults").daemon().start(faults);
+            try {
+                output.progress("running for %.0f s".formatted(plan.workload().seconds()));
+                Performance performance = clients.drive(clock);
+                return clients.check(performance, timeline.outages(faults.get() + SETTLING_SECONDS, 0));
+            } finally {
+                faults.cancel(true);
+            }
+        }
+    }
+
+    /** Takes each step when it is due, and returns the latest that any was done, in seconds. */
+    private double inflict(Timeline timeline, LocalNetwork network, RunClock clock) throws IOException, InterruptedException {
+        double lateSeconds = 0;
+        for (Timeline.Step step : timeline.steps()) {
+            clock.sleepUntil(step.seconds());
+            network.take(step);
+            lateSeconds = Math.max(lateSeconds, clock.seconds() - step.seconds());
+            output.progress("%.0f s: %s".formatted(step.seconds(), step));
+        }
+        return lateSeconds;
+    }
+
+    private void requireSupported(Plan plan) {
+        if (realNodes != null) {
+            throw new WorkloadException("--real-nodes is not supported yet: every node is a real process");
+        }
+        for (Fault fault : plan.workload().faults()) {
+            if (!LocalNetwork.canInflict(fault.effect())) {
+                throw new WorkloadException("the fault " + fault.name() + " is not supported yet: only kill, pause, partition and slow are");
+            }
+        }
+    }
+
+    private void crashed(String how) {
+        output.progress(how);
+        findings.add(Promise.P6, how);
+    }
+
+    private void tellOfLogs(LocalNetwork network) throws IOException {
+        List<String> warnings = network.warnings();
+        if (!warnings.isEmpty()) {
+            output.progress("the nodes logged " + warnings.size() + " warnings, such as:");
+            warnings.stream().limit(WARNINGS_SHOWN).forEach(line -> output.progress("  " + line));
+        }
+        if (logs != null) {
+            network.copyLogsTo(logs);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.check.Balances;
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.NodeCheck;
+import coop.tidewater.lab.check.OrderCheck;
+import coop.tidewater.lab.check.Outage;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.load.Driver;
+import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.load.RunClock;
+import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.load.Stage;
+import coop.tidewater.lab.report.ShareRecord;
+import coop.tidewater.lab.report.Usage;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One share of a run, from connecting to the nodes to its {@link ShareRecord}. It uses nothing but their public API. */
+final class ClientMachine implements AutoCloseable {
+    /** How long a request waits for others to the same node, beyond the driver's turn. */
+    static final Duration LINGER = Duration.ofMillis(1);
+
+    private static final int MAX_TRANSPORT_THREADS = 8;
+    private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+
+    private final Plan plan;
+    private final List<Endpoint> endpoints;
+    private final Findings findings;
+    private final Consumer<String> progress;
+    private final History history;
+    private final Transport transport;
+    private final Verifier verifier;
+    private final Stage stage;
+    private final Driver driver;
+    private final Map<Integer, Usage> usages = new TreeMap<>();
+
+    ClientMachine(Plan plan, Share share, Hash network, List<Endpoint> endpoints, Findings findings, Consumer<String> progress) {
+        this.plan = plan;
+        this.endpoints = endpoints;
+        this.findings = findings;
+        this.progress = progress;
+        history = new History(findings);
+        transport = new Transport(Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
+        verifier = new Verifier(network);
+        List<NodeClient> nodes = endpoints.stream().map(endpoint -> transport.connect(endpoint.forClients(), verifier)).toList();
+        stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
+        driver = new Driver(stage, history);
+    }
+
+    /** Waits until every node proves a read at a certified block, or until {@code givesUp}, and returns those that have not. */
+    List<Integer> awaitNodes(BooleanSupplier givesUp) throws InterruptedException {
+        driver.awaitHeadStart();
+        List<Integer> waiting = IntStream.range(0, plan.nodes()).boxed().toList();
+        do {
+            Thread.sleep(POLL_PERIOD);
+            List<Integer> asked = waiting;
+            var readiness = asked.stream().map(this::isReady).toList();
+            waiting = IntStream.range(0, asked.size()).filter(index -> !readiness.get(index).join()).mapToObj(asked::get).toList();
+        } while (!waiting.isEmpty() && !givesUp.getAsBoolean());
+        if (verifier.genesis().filter(genesis -> !genesis.name().equals(plan.networkName())).isPresent()) {
+            throw new IllegalStateException("the nodes were founded for another workload, scaling or number of nodes");
+        }
+        return waiting;
+    }
+
+    Performance drive(RunClock clock) throws InterruptedException {
+        Map<Integer, Meter> meters = new TreeMap<>();
+        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            IntStream.range(0, plan.nodes()).filter(stage.share()::owns).forEach(node -> meters.put(node, new Meter(http, endpoints.get(node).forMetrics(), clock)));
+            try {
+                return driver.run(clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
+            } finally {
+                meters.values().forEach(Meter::stop);
+                for (var meter : meters.entrySet()) {
+                    usages.put(meter.getKey(), meter.getValue().usage());
+                }
+            }
+        }
+    }
+
+    ShareRecord check(Performance performance, List<Outage> outages) throws InterruptedException {
+        progress.accept("checking %,d actions against the final order".formatted(history.size()));
+        ShareRecord.Order order = checkOrder(outages);
+        Workload workload = plan.workload();
+        double peakStart = workload.startSeconds(workload.peakPhase());
+        double peakEnd = workload.startSeconds(workload.peakPhase() + 1);
+        return new ShareRecord(
+                plan.networkName(),
+                stage.network().toString(),
+                stage.share(),
+                performance.tally(),
+                performance.payouts(),
+                performance.comebacks().stream().map(this::measure).toList(),
+                usages.values().stream().map(usage -> usage.cost(peakStart, peakEnd)).toList(),
+                order,
+                findings.violations());
+    }
+
+    @Override
+    public void close() {
+        driver.close();
+        transport.close();
+    }
+
+    private CompletableFuture<Boolean> isReady(int node) {
+        return stage.nodes().get(node).read(new Query.OfAccount(0), 0).handle((reading, _) -> reading != null && reading.block().height() > 0);
+    }
+
+    private ShareRecord.Order checkOrder(List<Outage> outages) throws InterruptedException {
+        Audit audit = new Audit(stage, findings);
+        long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
+        List<Integer> current = audit.awaitNodesAt(finalPosition);
+        Optional<Genesis> genesis = verifier.genesis();
+        if (current.isEmpty() || genesis.isEmpty()) {
+            for (Promise unchecked : List.of(Promise.P1, Promise.P2, Promise.P3, Promise.CREDITS_CONSERVED)) {
+                findings.add(unchecked, "no node serves position %d, so there is no final order to check against".formatted(finalPosition));
+            }
+            return new ShareRecord.Order(0, 0, Map.of());
+        }
+        audit.compareStateHashes(current, finalPosition);
+        Balances balances = new Balances(IntStream.range(0, plan.cast().accounts()).mapToLong(plan.cast()::startingCredits).toArray(), findings);
+        long readPosition = audit.readBalances(current, finalPosition, balances);
+        OrderCheck check = new OrderCheck(history, findings);
+        FinalOrder order = new FinalOrder(stage, current, genesis.get().header(), check, balances, findings);
+        order.followTo(readPosition, history.highestHeight());
+        check.finish(order.position(), outages);
+        balances.finish();
+        return new ShareRecord.Order(order.position(), check.recognised(), order.landmarks());
+    }
+
+    private ShareRecord.Recovery measure(Performance.Comeback comeback) {
+        Fault fault = plan.workload().faults().get(comeback.fault());
+        double served = comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY);
+        if (comeback.servedSeconds().isEmpty()) {
+            new NodeCheck(findings).neverServedAgain(comeback.node(), fault.name());
+        }
+        double fetched = Objects.requireNonNull(usages.get(comeback.node())).megabytesReceived(fault.endSeconds(), served);
+        return new ShareRecord.Recovery(comeback.fault(), served - fault.endSeconds(), fetched);
+    }
+}

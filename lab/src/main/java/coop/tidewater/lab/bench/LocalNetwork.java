@@ -1,0 +1,141 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.lab.wan.Conditions;
+import coop.tidewater.lab.wan.Proxy;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.FaultPlan.Strike;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.Genesis;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A plan's nodes as processes on this machine. Only the links that the plan will disturb go through the proxy. */
+final class LocalNetwork implements AutoCloseable {
+    private final Plan plan;
+    private final boolean wide;
+    private final Scratch scratch;
+    private final Proxy proxy;
+    private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final Thread onInterrupt = new Thread(this::stop, "stop nodes");
+
+    LocalNetwork(Plan plan, boolean wide, Path parentFolder) throws IOException {
+        this.plan = plan;
+        this.wide = wide;
+        scratch = new Scratch(parentFolder);
+        proxy = new Proxy(plan.nodes(), Conditions.calm(wide), plan.workload().random("loss"));
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+    }
+
+    Genesis found(NodeOptions options, Cores cores, Consumer<String> onCrash) throws IOException {
+        List<Address> ports = Ports.free(2 * plan.nodes());
+        List<Address> peerAddresses = ports.subList(0, plan.nodes());
+        NetworkFolder folder = new NetworkFolder(scratch.path());
+        Founder founder = new Founder(plan);
+        Genesis genesis = founder.found(folder.foundingState(), peerAddresses);
+        for (int node = 0; node < plan.nodes(); node++) {
+            Address api = ports.get(plan.nodes() + node);
+            Map<String, String> settings = detours(node, peerAddresses);
+            settings.putAll(options.settings());
+            NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
+            List<String> command = new ArrayList<>(cores.prefix(node));
+            command.addAll(options.command(home, options.heapMegabytes(plan, plan.nodes()), cores.perNode()));
+            nodes.add(new LocalNode(home, command, onCrash));
+            boolean isSlowed = suffers(node, Fault.Slow.class);
+            endpoints.add(new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
+        }
+        return genesis;
+    }
+
+    void start() throws IOException {
+        for (LocalNode node : nodes) {
+            node.start();
+        }
+    }
+
+    List<Endpoint> endpoints() {
+        return endpoints;
+    }
+
+    /** Whether {@link #take} can bring this about. */
+    static boolean canInflict(Fault.Effect effect) {
+        return effect instanceof Fault.Kill || effect instanceof Fault.Pause || effect instanceof Fault.Partition || effect instanceof Fault.Slow;
+    }
+
+    void take(Timeline.Step step) throws IOException {
+        proxy.impose(step.conditions(wide));
+        for (int number : step.strike().nodes()) {
+            LocalNode node = nodes.get(number);
+            switch (step.strike().fault().effect()) {
+                case Fault.Kill _ when step.begins() -> node.kill();
+                case Fault.Kill _ -> node.start();
+                case Fault.Pause _ when step.begins() -> node.pause(scratch);
+                case Fault.Pause _ -> node.resume();
+                case Fault.Partition _, Fault.Slow _ -> {}
+                default -> throw new IllegalArgumentException("cannot inflict " + step.strike().fault().name());
+            }
+        }
+    }
+
+    double proxyTickP99Millis() {
+        return proxy.tickP99Millis();
+    }
+
+    List<String> warnings() {
+        return nodes.stream()
+                .flatMap(node -> node.log().stream()
+                        .filter(line -> line.matches(".*\\b(WARN|WARNING|ERROR|SEVERE)\\b.*"))
+                        .map(line -> node.folder().path().getFileName() + ": " + line))
+                .toList();
+    }
+
+    void copyLogsTo(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        for (LocalNode node : nodes) {
+            Path copy = folder.resolve(node.folder().path().getFileName() + ".log");
+            Files.write(copy, node.log());
+        }
+    }
+
+    @Override
+    public void close() {
+        stop();
+        proxy.close();
+        Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    }
+
+    private void stop() {
+        nodes.parallelStream().forEach(LocalNode::retire);
+        scratch.close();
+    }
+
+    /** Of each pair, the node with the higher number dials. */
+    private Map<String, String> detours(int node, List<Address> peerAddresses) throws IOException {
+        Map<String, String> settings = new HashMap<>();
+        for (int peer = 0; peer < node; peer++) {
+            if (isDisturbed(node) || isDisturbed(peer)) {
+                int port = proxy.open(node, peer, peerAddresses.get(peer).resolve()).getPort();
+                settings.put("dial." + peer, Address.loopback(port).toString());
+            }
+        }
+        return settings;
+    }
+
+    private boolean isDisturbed(int node) {
+        return wide || suffers(node, Fault.Slow.class) || suffers(node, Fault.Partition.class);
+    }
+
+    private boolean suffers(int node, Class<? extends Fault.Effect> effect) {
+        return plan.faults().strikes().stream().anyMatch(strike -> effect.isInstance(strike.fault().effect()) && strike.nodes().contains(node));
+    }
+}

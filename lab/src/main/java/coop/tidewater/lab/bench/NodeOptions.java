@@ -1,0 +1,47 @@
+package coop.tidewater.lab.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import coop.tidewater.node.config.NodeFolder;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** The arguments that shape the nodes' processes. */
+final class NodeOptions {
+    private static final int MIN_HEAP_MEGABYTES = 256;
+    private static final int BASE_HEAP_MEGABYTES = 1536;
+    private static final int ACCOUNTS_PER_HEAP_MEGABYTE = 1024;
+    private static final double MAX_SHARE_OF_MEMORY_FOR_HEAPS = 0.55;
+
+    @Option(names = "--node-heap-mb", paramLabel = "MB", description = "Each node's heap. By default it suits the population.")
+    private int heapMegabytes;
+
+    @Option(names = "--node-setting", paramLabel = "NAME=VALUE", description = "A line for each node's configuration.")
+    private Map<String, String> settings = new TreeMap<>();
+
+    @Option(names = "--node-java-option", paramLabel = "OPTION", description = "An option for each node's JVM.")
+    private List<String> javaOptions = new ArrayList<>();
+
+    Map<String, String> settings() {
+        return settings;
+    }
+
+    int heapMegabytes(Plan plan, int nodesOnThisMachine) {
+        if (heapMegabytes > 0) {
+            return heapMegabytes;
+        }
+        long memoryMegabytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        int affordable = (int) (memoryMegabytes * MAX_SHARE_OF_MEMORY_FOR_HEAPS / nodesOnThisMachine);
+        int wanted = BASE_HEAP_MEGABYTES + plan.cast().accounts() / ACCOUNTS_PER_HEAP_MEGABYTE;
+        return Math.max(MIN_HEAP_MEGABYTES, Math.min(wanted, affordable));
+    }
+
+    List<String> command(NodeFolder folder, int heap, int cores) {
+        List<String> command = new ArrayList<>(folder.command(heap, cores));
+        command.addAll(command.indexOf("-cp"), javaOptions);
+        return command;
+    }
+}

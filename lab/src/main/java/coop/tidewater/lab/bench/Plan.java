@@ -1,0 +1,34 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.lab.load.Cast;
+import coop.tidewater.lab.workload.Draws;
+import coop.tidewater.lab.workload.FaultPlan;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Scaling;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.protocol.crypto.Hash;
+import java.nio.charset.StandardCharsets;
+
+/** All that follows from a workload, its scaling and the number of nodes. Every machine of a run works out the same. */
+record Plan(Scaling scaling, Cast cast, FaultPlan faults) {
+    static Plan of(Workload unscaled, Scaling scaling, int nodes) {
+        Population population = new Population(scaling.apply(unscaled), nodes);
+        // Traffic that cannot be drawn is an error now, not minutes into the run.
+        population.workload().phases().forEach(phase -> new Draws(population, phase.traffic()));
+        return new Plan(scaling, new Cast(population), FaultPlan.of(population));
+    }
+
+    Workload workload() {
+        return cast.workload();
+    }
+
+    int nodes() {
+        return cast.population().nodes();
+    }
+
+    /** It differs from plan to plan, so that machines that were given different ones find out. */
+    String networkName() {
+        String description = nodes() + " nodes, " + workload();
+        return "bench %016x".formatted(Hash.of(description.getBytes(StandardCharsets.UTF_8)).first());
+    }
+}

@@ -1,0 +1,40 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.lab.workload.Scaling;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.lab.workload.WorkloadException;
+import coop.tidewater.protocol.roster.Roster;
+import java.nio.file.Path;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that make a {@link Plan}. */
+final class PlanOptions {
+    @Parameters(index = "0", paramLabel = "WORKLOAD.json", description = "The workload.")
+    private Path workload;
+
+    @Option(names = "--nodes", required = true, paramLabel = "N", description = "How many nodes.")
+    private int nodes;
+
+    @Option(names = "--rate-factor", paramLabel = "X", description = "Multiplies rates and windows.")
+    private double rateFactor = 1;
+
+    @Option(names = "--member-factor", paramLabel = "X", description = "Multiplies members, spaces, senders and state.")
+    private double memberFactor = 1;
+
+    @Option(names = "--time-factor", paramLabel = "X", description = "Multiplies the times of phases, batches and faults.")
+    private double timeFactor = 1;
+
+    @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")
+    private @Nullable Double stateGigabytes;
+
+    Plan plan() {
+        if (nodes < 1 || nodes > Roster.MAX_SEATS) {
+            throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
+        }
+        OptionalDouble state = stateGigabytes == null ? OptionalDouble.empty() : OptionalDouble.of(stateGigabytes);
+        return Plan.of(Workload.read(workload), new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
+    }
+}

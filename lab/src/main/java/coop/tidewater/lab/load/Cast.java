@@ -1,0 +1,118 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.lab.workload.Draws;
+import coop.tidewater.lab.workload.Intent;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Traffic.Hostile;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every account of a run, with its key. First come the population's people, then the single-use accounts of the double spends,
+ * the pairs of admins of the role races, and one account for probing each node. The keys derive from the workload's seed, so
+ * every machine knows them, and they are good for nothing else.
+ */
+public final class Cast {
+    /** A Poisson count passes its mean by this many deviations about once in 10^15 runs. */
+    private static final int SPARE_DEVIATIONS = 8;
+    private static final double BYTES_PER_GIGABYTE = 1e9;
+
+    private final Population population;
+    private final int doubleSpends;
+    private final int roleRaces;
+    private final AtomicReferenceArray<@Nullable SigningKey> keys;
+
+    public Cast(Population population) {
+        this.population = population;
+        doubleSpends = mostTriggered(Hostile::doubleSpend);
+        roleRaces = mostTriggered(Hostile::roleRace);
+        keys = new AtomicReferenceArray<>(accounts());
+    }
+
+    public Population population() {
+        return population;
+    }
+
+    public Workload workload() {
+        return population.workload();
+    }
+
+    public int accounts() {
+        return prober(population.nodes());
+    }
+
+    public int doubleSpends() {
+        return doubleSpends;
+    }
+
+    public int spender(int doubleSpend) {
+        return population.people() + doubleSpend;
+    }
+
+    public int roleRaces() {
+        return roleRaces;
+    }
+
+    public int raceSpace(int roleRace) {
+        return workload().spaces() + roleRace;
+    }
+
+    /** @param side 0 or 1 */
+    public int rivalAdmin(int roleRace, int side) {
+        return spender(doubleSpends) + 2 * roleRace + side;
+    }
+
+    public int prober(int node) {
+        return rivalAdmin(roleRaces, 0) + node;
+    }
+
+    public long startingCredits(int account) {
+        return account >= spender(0) && account < spender(doubleSpends) ? 1 : Population.STARTING_CREDITS;
+    }
+
+    public SigningKey key(int account) {
+        SigningKey key = keys.get(account);
+        if (key == null) {
+            key = SigningKey.fromSeed(secret("account", account));
+            keys.set(account, key);
+        }
+        return key;
+    }
+
+    /** Derives the share's keys now, on all cores, which costs more than signing with them. */
+    public void deriveKeys(Share share) {
+        IntStream.range(0, accounts()).parallel().filter(share::owns).forEach(this::key);
+    }
+
+    public byte[] secret(String purpose, int number) {
+        return Hash.of(new Encoder().text(purpose).fixed64(workload().seed()).varint(number)).bytes();
+    }
+
+    /** Draws the preloaded posts, the same every time, and says how many there are. */
+    public long drawOldPosts(Consumer<Intent.Post> each) {
+        Draws draws = new Draws(population, workload().traffic());
+        RandomGenerator random = workload().random("old posts");
+        long count = 0;
+        for (long bytes = 0; bytes < workload().stateGigabytes() * BYTES_PER_GIGABYTE; count++) {
+            Intent.Post post = draws.post(random);
+            each.accept(post);
+            bytes += post.bodyBytes();
+        }
+        return count;
+    }
+
+    private int mostTriggered(ToDoubleFunction<Hostile> probability) {
+        double mean = workload().phases().stream()
+                .mapToDouble(phase -> phase.seconds() * phase.rate() * probability.applyAsDouble(phase.traffic().hostile()))
+                .sum();
+        return (int) Math.ceil(mean + SPARE_DEVIATIONS * (Math.sqrt(mean) + 2));
+    }
+}

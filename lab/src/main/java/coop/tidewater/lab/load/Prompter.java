@@ -1,0 +1,97 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Has the {@link Script} drawn and signed a few seconds ahead, on other threads, and hands over each cue when it is due. */
+final class Prompter implements AutoCloseable {
+    private static final int PAGE_CUES = 512;
+    private static final int PAGES_AHEAD = 512;
+
+    private final Executor signers;
+    private final BlockingQueue<CompletableFuture<List<Cue>>> pages = new ArrayBlockingQueue<>(PAGES_AHEAD);
+    private final Queue<Cue> page = new ArrayDeque<>();
+    private final List<Supplier<Cue>> unsigned = new ArrayList<>();
+    private final CompletableFuture<Void> written;
+    private final Thread writer;
+
+    Prompter(Cast cast, Hash network, Share share, Executor signers) {
+        this.signers = signers;
+        written = new CompletableFuture<>();
+        writer = Thread.ofPlatform().name("script").daemon().start(() -> {
+            try {
+                new Script(cast, network, share, this::add).write();
+                turnPage();
+                written.complete(null);
+            } catch (RuntimeException failure) {
+                written.completeExceptionally(failure);
+            }
+        });
+    }
+
+    /** Waits until as much is signed as there is room for. */
+    void awaitHeadStart() throws InterruptedException {
+        while (pages.remainingCapacity() > 0 && !isWritten()) {
+            Thread.sleep(10);
+        }
+        pages.forEach(CompletableFuture::join);
+    }
+
+    /** Never waits: cues that are not signed yet come late, and their lateness is measured. */
+    void prompt(double nowSeconds, Consumer<Cue> perform) {
+        while (!page.isEmpty() || takePage()) {
+            if (page.element().due().seconds() > nowSeconds) {
+                return;
+            }
+            perform.accept(page.remove());
+        }
+    }
+
+    boolean isFinished() {
+        return isWritten() && pages.isEmpty() && page.isEmpty();
+    }
+
+    @Override
+    public void close() {
+        writer.interrupt();
+    }
+
+    private boolean isWritten() {
+        if (written.isCompletedExceptionally()) {
+            written.join();
+        }
+        return written.isDone();
+    }
+
+    private boolean takePage() {
+        CompletableFuture<List<Cue>> next = pages.peek();
+        return next != null && next.isDone() && page.addAll(pages.remove().join());
+    }
+
+    private void add(Supplier<Cue> cue) {
+        unsigned.add(cue);
+        if (unsigned.size() == PAGE_CUES) {
+            turnPage();
+        }
+    }
+
+    private void turnPage() {
+        List<Supplier<Cue>> full = List.copyOf(unsigned);
+        unsigned.clear();
+        try {
+            pages.put(CompletableFuture.supplyAsync(() -> full.stream().map(Supplier::get).toList(), signers));
+        } catch (InterruptedException closed) {
+            throw new CancellationException("the run was ended early");
+        }
+    }
+}

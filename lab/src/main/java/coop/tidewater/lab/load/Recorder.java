@@ -1,0 +1,129 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.client.ActionClosedException;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.StaleAnswerException;
+import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.Placement;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Every request goes through here, and so into the {@link History}, with whatever comes back. */
+final class Recorder {
+    private static final int RECENT_BLOCKS = 1024;
+
+    /** An action that is in the history. */
+    record Sent(Action action, int entry) {}
+
+    /** A verified answer, who gave it, and when it had been verified. */
+    record Answer<T>(T value, int node, double seconds) {}
+
+    private final Stage stage;
+    private final Loop loop;
+    private final Tally tally;
+    private final History history;
+    private final long[] positionSeenBy;
+    private final BlockHeader[] recentBlocks = new BlockHeader[RECENT_BLOCKS];
+
+    Recorder(Stage stage, Loop loop, Tally tally, History history) {
+        this.stage = stage;
+        this.loop = loop;
+        this.tally = tally;
+        this.history = history;
+        positionSeenBy = new long[stage.cast().accounts()];
+    }
+
+    long positionSeenBy(long signer) {
+        return positionSeenBy[(int) signer];
+    }
+
+    long highestPosition() {
+        return history.highestPosition();
+    }
+
+    /** Call it just before the action is first submitted. */
+    Sent enter(Action action, History.Nature nature) {
+        return new Sent(action, history.sent(action.id(), nature, loop.seconds()));
+    }
+
+    void raced(Sent sent, Sent rival) {
+        history.raced(sent.entry(), rival.entry());
+    }
+
+    void submit(Sent sent, int node) {
+        submit(sent, node, _ -> {}, _ -> {});
+    }
+
+    void submit(Sent sent, int node, Consumer<Answer<Receipt>> receipted, Consumer<LedgerException> failed) {
+        await(client(node).submit(sent.action()), node, answer -> {
+                    Receipt receipt = answer.value();
+                    history.receipted(sent.entry(), Placement.of(receipt.position(), receipt.outcome()), answer.seconds());
+                    saw(sent.action().signer(), receipt.position(), receipt.block().header());
+                    receipted.accept(answer);
+                }, failure -> {
+                    if (failure instanceof ActionClosedException) {
+                        history.refusedAsUsed(sent.entry());
+                    }
+                    failed.accept(failure);
+                });
+    }
+
+    <T> void read(long signer, Query<T> query, long minPosition, int node, Consumer<Answer<Reading<T>>> answered) {
+        await(client(node).read(query, minPosition), node, answer -> {
+                    Reading<T> reading = answer.value();
+                    history.read(node, minPosition, reading.position());
+                    saw(signer, reading.position(), reading.block());
+                    // Clients ask only for what they know to exist, except that a space may have no post yet.
+                    if (reading.value().isEmpty() && !(query instanceof Query.OfNewestPost)) {
+                        history.wrongAnswer(node, query + " is absent at position " + reading.position());
+                    }
+                    answered.accept(answer);
+                }, failure -> {
+                    if (failure instanceof StaleAnswerException stale && stage.faults().isHonest(node)) {
+                        history.read(node, minPosition, stale.position());
+                    }
+                });
+    }
+
+    private <T> void await(CompletableFuture<T> request, int node, Consumer<Answer<T>> answered, Consumer<LedgerException> failed) {
+        var _ = request.handle((value, failure) -> {
+            double seconds = loop.seconds();
+            loop.execute(() -> {
+                if (failure == null) {
+                    answered.accept(new Answer<>(value, node, seconds));
+                } else {
+                    failed.accept(note((LedgerException) failure, node));
+                }
+            });
+            return null;
+        });
+    }
+
+    private LedgerException note(LedgerException failure, int node) {
+        tally.count("problem: " + failure.code().slug());
+        if (failure.code() == Problem.Code.FORGED && !(failure instanceof StaleAnswerException) && stage.faults().isHonest(node)) {
+            history.wrongAnswer(node, failure.problem().detail());
+        }
+        return failure;
+    }
+
+    private void saw(long signer, long position, BlockHeader block) {
+        positionSeenBy[(int) signer] = Math.max(positionSeenBy[(int) signer], position);
+        int slot = (int) (block.height() % RECENT_BLOCKS);
+        if (!block.equals(recentBlocks[slot])) {
+            recentBlocks[slot] = block;
+            history.sawBlock(block.height(), block.hash(stage.network()));
+        }
+    }
+
+    private NodeClient client(int node) {
+        return stage.nodes().get(node);
+    }
+}

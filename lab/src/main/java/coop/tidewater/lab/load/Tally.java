@@ -1,0 +1,58 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.lab.workload.Workload;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What the clients measured. Tallies of different shares add up.
+ *
+ * @param byPhase the waits of the mix's actions, by the phase in which they were due
+ * @param receiptsByPhase how many of their receipts arrived during each phase
+ * @param lateness how long after its due time the generator itself sent each request
+ * @param counts hostile items sent, retries, and each kind of problem that came back
+ */
+public record Tally(
+        List<Waits> byPhase,
+        long[] receiptsByPhase,
+        List<Waits> byCoop,
+        Waits healthyEntry,
+        Waits reads,
+        Waits lateness,
+        Map<String, Long> counts) {
+
+    public static Tally empty(Workload workload) {
+        int phases = workload.phases().size();
+        return new Tally(several(phases), new long[phases], several(workload.coops()), new Waits(), new Waits(), new Waits(), new TreeMap<>());
+    }
+
+    public Waits overall() {
+        Waits overall = new Waits();
+        byPhase.forEach(overall::add);
+        return overall;
+    }
+
+    public void add(Tally other) {
+        for (int phase = 0; phase < byPhase.size(); phase++) {
+            byPhase.get(phase).add(other.byPhase.get(phase));
+            receiptsByPhase[phase] += other.receiptsByPhase[phase];
+        }
+        for (int coop = 0; coop < byCoop.size(); coop++) {
+            byCoop.get(coop).add(other.byCoop.get(coop));
+        }
+        healthyEntry.add(other.healthyEntry);
+        reads.add(other.reads);
+        lateness.add(other.lateness);
+        other.counts.forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
+
+    void count(String what) {
+        counts.merge(what, 1L, Long::sum);
+    }
+
+    private static List<Waits> several(int count) {
+        return Stream.generate(Waits::new).limit(count).toList();
+    }
+}

@@ -1,0 +1,56 @@
+package coop.tidewater.lab.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.load.Waits;
+import java.util.List;
+import java.util.Map;
+
+/** A run's result, field for field as it is written in JSON. docs/BENCHMARKS.md explains each. */
+public record Report(
+        String workload,
+        int nodes,
+        Map<String, Object> options,
+        String commit,
+        long offered,
+        long receipted,
+        long givenUp,
+        Percentiles waitMs,
+        List<Phase> phases,
+        Percentiles healthyEntryWaitMs,
+        @JsonProperty("worst_coop_p99_ms") double worstCoopP99Ms,
+        Percentiles readMs,
+        long reads,
+        long readsGivenUp,
+        List<Batch> batches,
+        Spread nodeCores,
+        Spread nodeRssMb,
+        Spread nodeMbitOut,
+        Spread nodeMbitIn,
+        List<Fault> faults,
+        Percentiles generatorLatenessMs,
+        Map<String, Long> counts,
+        long finalPosition,
+        Map<String, Boolean> promises,
+        List<Violation> violations) {
+
+    public record Percentiles(double p50, double p99, double max) {
+        static Percentiles of(Waits waits) {
+            return new Percentiles(waits.millisAt(50), waits.millisAt(99), waits.millisAt(100));
+        }
+    }
+
+    public record Phase(@JsonProperty("offered_per_s") double offeredPerSecond, @JsonProperty("receipted_per_s") double receiptedPerSecond, Percentiles waitMs) {}
+
+    /** {@code seconds} is that of the slowest treasury, and infinite unless everyone was paid. */
+    public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {}
+
+    public record Spread(double median, double max) {}
+
+    /** @param nodesWanted how many nodes its share came to, which is more than {@code nodes} if the count was cut */
+    public record Fault(@JsonProperty("do") String effect, List<Integer> nodes, int nodesWanted, double secondsToServe, double catchUpMb) {}
+
+    public boolean keptEveryPromise() {
+        return violations.isEmpty();
+    }
+}

@@ -1,0 +1,129 @@
+package coop.tidewater.lab.report;
+
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.load.Performance.Payout;
+import coop.tidewater.lab.load.Tally;
+import coop.tidewater.lab.load.Waits;
+import coop.tidewater.lab.report.Report.Percentiles;
+import coop.tidewater.lab.report.Report.Spread;
+import coop.tidewater.lab.report.ShareRecord.Recovery;
+import coop.tidewater.lab.workload.FaultPlan;
+import coop.tidewater.lab.workload.Workload;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** Merges the records of all of a run's shares into its {@link Report}. */
+public final class Reporter {
+    private final Workload workload;
+    private final FaultPlan faults;
+    private final List<ShareRecord> records;
+    private final Tally tally;
+
+    public Reporter(Workload workload, FaultPlan faults, List<ShareRecord> records) {
+        this.workload = workload;
+        this.faults = faults;
+        this.records = records;
+        tally = Tally.empty(workload);
+        records.forEach(record -> tally.add(record.tally()));
+    }
+
+    public Report report(int nodes, Map<String, Object> options, String commit) {
+        Waits waits = tally.overall();
+        List<Violation> violations = violations();
+        return new Report(
+                workload.name(),
+                nodes,
+                options,
+                commit,
+                waits.count(),
+                waits.count() - waits.givenUp(),
+                waits.givenUp(),
+                Percentiles.of(waits),
+                IntStream.range(0, workload.phases().size()).mapToObj(this::phase).toList(),
+                Percentiles.of(tally.healthyEntry()),
+                tally.byCoop().stream().mapToDouble(coop -> coop.millisAt(99)).max().orElse(0),
+                Percentiles.of(tally.reads()),
+                tally.reads().count(),
+                tally.reads().givenUp(),
+                IntStream.range(0, workload.batches().size()).mapToObj(this::batch).toList(),
+                cost(Usage.Cost::cores),
+                cost(Usage.Cost::residentMegabytes),
+                cost(Usage.Cost::megabitsOut),
+                cost(Usage.Cost::megabitsIn),
+                IntStream.range(0, workload.faults().size()).mapToObj(this::fault).toList(),
+                Percentiles.of(tally.lateness()),
+                tally.counts(),
+                records.stream().mapToLong(record -> record.order().position()).max().orElse(0),
+                promises(violations),
+                violations);
+    }
+
+    private Report.Phase phase(int phase) {
+        double seconds = workload.phases().get(phase).seconds();
+        Waits waits = tally.byPhase().get(phase);
+        return new Report.Phase(waits.count() / seconds, tally.receiptsByPhase()[phase] / seconds, Percentiles.of(waits));
+    }
+
+    private Report.Batch batch(int batch) {
+        List<Payout> payouts = records.stream().flatMap(record -> record.payouts().stream()).filter(payout -> payout.batch() == batch).toList();
+        Spread seconds = spread(payouts.stream().mapToDouble(payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
+        return new Report.Batch(seconds.max(), seconds.median(), payouts.stream().mapToLong(Payout::payees).sum(), payouts.stream().mapToLong(Payout::paid).sum());
+    }
+
+    private Report.Fault fault(int fault) {
+        FaultPlan.Strike strike = faults.strikes().get(fault);
+        List<Recovery> recoveries = records.stream().flatMap(record -> record.recoveries().stream()).filter(recovery -> recovery.fault() == fault).toList();
+        return new Report.Fault(
+                strike.fault().name(),
+                strike.nodes(),
+                strike.wanted(),
+                spread(recoveries.stream().mapToDouble(Recovery::secondsToServe)).max(),
+                spread(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes)).max());
+    }
+
+    private Spread cost(ToDoubleFunction<Usage.Cost> measure) {
+        return spread(records.stream().flatMap(record -> record.costs().stream()).mapToDouble(measure));
+    }
+
+    private static Spread spread(DoubleStream values) {
+        double[] sorted = values.sorted().toArray();
+        int count = sorted.length;
+        return count == 0 ? new Spread(0, 0) : new Spread((sorted[(count - 1) / 2] + sorted[count / 2]) / 2, sorted[count - 1]);
+    }
+
+    /** Each share's own, and those that only show when the shares are put together. */
+    private List<Violation> violations() {
+        Findings findings = new Findings();
+        Map<Long, String> landmarks = new HashMap<>();
+        for (ShareRecord record : records) {
+            record.violations().forEach(findings::add);
+            record.order().landmarks().forEach((height, hash) -> {
+                if (!landmarks.computeIfAbsent(height, _ -> hash).equals(hash)) {
+                    findings.add(Promise.P2, "two client machines were given different blocks at height " + height);
+                }
+            });
+        }
+        // Every share followed the order at least this far, so each action up to there was seen by the share that sent it.
+        long followed = records.stream().mapToLong(record -> record.order().position()).min().orElse(0);
+        long recognised = records.stream().mapToLong(record -> record.order().recognised()).sum();
+        if (recognised < followed) {
+            findings.add(Promise.P3, "%d positions hold an action that no client sent, or one that came before".formatted(followed - recognised));
+        }
+        return findings.violations();
+    }
+
+    private static Map<String, Boolean> promises(List<Violation> violations) {
+        Map<String, Boolean> promises = new LinkedHashMap<>();
+        for (Promise promise : Promise.values()) {
+            promises.put(promise.label(), violations.stream().noneMatch(violation -> violation.promise() == promise));
+        }
+        return promises;
+    }
+}

@@ -1,0 +1,38 @@
+package coop.tidewater.lab.report;
+
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.load.Performance.Payout;
+import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.load.Tally;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one client machine measured and found. It has checked its own history against the final order, so this is small, however
+ * long the run.
+ *
+ * @param plan names the workload, scaling and number of nodes that it ran
+ * @param network the id of the network that it ran them against
+ */
+public record ShareRecord(
+        String plan,
+        String network,
+        Share share,
+        Tally tally,
+        List<Payout> payouts,
+        List<Recovery> recoveries,
+        List<Usage.Cost> costs,
+        Order order,
+        List<Violation> violations) {
+
+    /** One node's return from one fault. */
+    public record Recovery(int fault, double secondsToServe, double fetchedMegabytes) {}
+
+    /**
+     * The final order as this machine saw it.
+     *
+     * @param recognised how many of its actions this machine sent
+     * @param landmarks the hashes of some of its blocks, by height
+     */
+    public record Order(long position, long recognised, Map<Long, String> landmarks) {}
+}

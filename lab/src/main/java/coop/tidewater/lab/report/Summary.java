@@ -1,0 +1,79 @@
+package coop.tidewater.lab.report;
+
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.report.Report.Percentiles;
+import coop.tidewater.lab.report.Report.Spread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** A {@link Report} for people. Its last line has the waits and the verdict. */
+@SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for two private methods.
+public final class Summary {
+    private final List<String> lines = new ArrayList<>();
+
+    private Summary() {}
+
+    public static List<String> of(Report report) {
+        Summary summary = new Summary();
+        summary.line("%s on %d nodes, at commit %s", report.workload(), report.nodes(), report.commit());
+        summary.row("options", "%s", report.options());
+        summary.addLoad(report);
+        summary.addNodes(report);
+        summary.addVerdict(report);
+        return summary.lines;
+    }
+
+    private void addLoad(Report report) {
+        for (int index = 0; index < report.phases().size(); index++) {
+            Report.Phase phase = report.phases().get(index);
+            row("phase " + (index + 1), "%,.0f/s offered, %,.0f/s receipted; %s", phase.offeredPerSecond(), phase.receiptedPerSecond(), text(phase.waitMs()));
+        }
+        row("all actions", "%s; worst co-op's p99 %.0f ms", text(report.waitMs()), report.worstCoopP99Ms());
+        row("healthy entry", "%s", text(report.healthyEntryWaitMs()));
+        row("reads", "%,d, of which %,d given up; %s", report.reads(), report.readsGivenUp(), text(report.readMs()));
+        for (Report.Batch batch : report.batches()) {
+            row("batch", "%,d of %,d paid in %.1f s", batch.paid(), batch.payees(), batch.seconds());
+        }
+        row("counts", "%s", report.counts());
+        row("generator late", "%s", text(report.generatorLatenessMs()));
+    }
+
+    private void addNodes(Report report) {
+        row("node cores", "%s", text(report.nodeCores(), "%.2f"));
+        row("node memory", "%s", text(report.nodeRssMb(), "%.0f MB"));
+        row("node traffic", "out: %s; in: %s", text(report.nodeMbitOut(), "%.1f Mbit/s"), text(report.nodeMbitIn(), "%.1f Mbit/s"));
+        for (Report.Fault fault : report.faults()) {
+            String cut = fault.nodes().size() < fault.nodesWanted() ? " (cut from " + fault.nodesWanted() + ")" : "";
+            row(fault.effect(), "nodes %s%s served %.1f s after it ended, having fetched %.1f MB", fault.nodes(), cut, fault.secondsToServe(), fault.catchUpMb());
+        }
+    }
+
+    private void addVerdict(Report report) {
+        for (Violation violation : report.violations()) {
+            line("%s was broken %,d times:", violation.promise().label(), violation.count());
+            violation.examples().forEach(example -> line("  %s", example));
+        }
+        List<String> broken = report.violations().stream().map(violation -> violation.promise().label()).toList();
+        line(
+                "%,d of %,d receipted, %,d given up; p50 %.1f ms, p99 %.1f ms; %s",
+                report.receipted(), report.offered(), report.givenUp(), report.waitMs().p50(), report.waitMs().p99(),
+                broken.isEmpty() ? "every promise kept" : "BROKEN: " + String.join(", ", broken));
+    }
+
+    private void row(String label, String format, Object... values) {
+        line("  %-15s %s", label, String.format(Locale.ROOT, format, values));
+    }
+
+    private void line(String format, Object... values) {
+        lines.add(String.format(Locale.ROOT, format, values));
+    }
+
+    private static String text(Percentiles waits) {
+        return String.format(Locale.ROOT, "p50 %.1f, p99 %.1f, max %.1f ms", waits.p50(), waits.p99(), waits.max());
+    }
+
+    private static String text(Spread spread, String format) {
+        return String.format(Locale.ROOT, "median " + format + ", max " + format, spread.median(), spread.max());
+    }
+}
