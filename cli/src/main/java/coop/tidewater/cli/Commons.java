@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.lab.bench.BenchCommand;
 import coop.tidewater.lab.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            BenchCommand.class,
             SimCommand.class,
             UpCommand.class,
             NodeCommand.class,

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 final class Audit {
     /** A node that is behind is waited for as long as it comes closer this often. */
     private static final Duration PATIENCE = Duration.ofSeconds(120);
+
     private static final Duration POLL_PERIOD = Duration.ofMillis(200);
     private static final int STATE_HASHES_COMPARED = 32;
     private static final int BALANCES_AT_ONCE = 8192;
@@ -55,14 +56,24 @@ final class Audit {
     List<Integer> awaitNodesAt(long position) throws InterruptedException {
         List<Integer> behind = new ArrayList<>(honestNodes());
         long closest = -1;
-        for (Instant deadline = Instant.now().plus(PATIENCE); Instant.now().isBefore(deadline); Thread.sleep(POLL_PERIOD)) {
-            var readings = behind.stream().map(node -> orEmpty(client(node).read(new Query.OfAccount(0), position))).toList();
+        for (Instant deadline = Instant.now().plus(PATIENCE);
+                Instant.now().isBefore(deadline);
+                Thread.sleep(POLL_PERIOD)) {
+            var readings = behind.stream()
+                    .map(node -> orEmpty(client(node).read(new Query.OfAccount(0), position)))
+                    .toList();
             List<Integer> asked = List.copyOf(behind);
-            behind = IntStream.range(0, asked.size()).filter(index -> readings.get(index).join().isEmpty()).mapToObj(asked::get).toList();
+            behind = IntStream.range(0, asked.size())
+                    .filter(index -> readings.get(index).join().isEmpty())
+                    .mapToObj(asked::get)
+                    .toList();
             if (behind.isEmpty()) {
                 break;
             }
-            long progress = behind.stream().flatMap(node -> orEmpty(client(node).status()).join().stream()).mapToLong(status -> Math.min(status.position(), position)).sum();
+            long progress = behind.stream()
+                    .flatMap(node -> orEmpty(client(node).status()).join().stream())
+                    .mapToLong(status -> Math.min(status.position(), position))
+                    .sum();
             if (progress != closest) {
                 closest = progress;
                 deadline = Instant.now().plus(PATIENCE);
@@ -75,16 +86,23 @@ final class Audit {
 
     /** Compares this share's nodes with the first. A node need not have kept the early positions, but must know the last. */
     void compareStateHashes(List<Integer> nodes, long lastPosition) {
-        List<Integer> compared = nodes.stream().filter(node -> node.equals(nodes.getFirst()) || stage.share().owns(node)).toList();
+        List<Integer> compared = nodes.stream()
+                .filter(node -> node.equals(nodes.getFirst()) || stage.share().owns(node))
+                .toList();
         for (int sample = 1; sample <= STATE_HASHES_COMPARED; sample++) {
             long position = lastPosition * sample / STATE_HASHES_COMPARED;
-            var hashes = compared.stream().map(node -> orEmpty(client(node).stateHashAt(position))).toList();
+            var hashes = compared.stream()
+                    .map(node -> orEmpty(client(node).stateHashAt(position)))
+                    .toList();
             for (int index = 0; index < compared.size(); index++) {
                 Optional<Hash> hash = hashes.get(index).join();
                 if (hash.isPresent()) {
                     nodeCheck.stateHash(compared.get(index), position, hash.get());
                 } else if (sample == STATE_HASHES_COMPARED) {
-                    findings.add(Promise.P2, "node %d gave no state hash at the final position, %d".formatted(compared.get(index), position));
+                    findings.add(
+                            Promise.P2,
+                            "node %d gave no state hash at the final position, %d"
+                                    .formatted(compared.get(index), position));
                 }
             }
         }
@@ -92,31 +110,46 @@ final class Audit {
 
     /** Reads every one of this share's accounts, with its proof, and returns the highest position that an answer reflected. */
     long readBalances(List<Integer> nodes, long minPosition, Balances balances) {
-        List<Integer> accounts = IntStream.range(0, stage.cast().accounts()).filter(stage.share()::owns).boxed().toList();
+        List<Integer> accounts = IntStream.range(0, stage.cast().accounts())
+                .filter(stage.share()::owns)
+                .boxed()
+                .toList();
         long highest = minPosition;
         for (int from = 0; from < accounts.size(); from += BALANCES_AT_ONCE) {
             List<Integer> page = accounts.subList(from, Math.min(from + BALANCES_AT_ONCE, accounts.size()));
-            var readings = IntStream.range(0, page.size()).mapToObj(index -> readAccount(page.get(index), minPosition, nodes, index, MAX_ATTEMPTS)).toList();
+            var readings = IntStream.range(0, page.size())
+                    .mapToObj(index -> readAccount(page.get(index), minPosition, nodes, index, MAX_ATTEMPTS))
+                    .toList();
             for (int index = 0; index < page.size(); index++) {
-                Optional<Reading<Account>> reading = orEmpty(readings.get(index)).join();
+                Optional<Reading<Account>> reading =
+                        orEmpty(readings.get(index)).join();
                 if (reading.flatMap(Reading::value).isEmpty()) {
                     findings.add(Promise.CREDITS_CONSERVED, "no node proved the balance of account " + page.get(index));
                     return highest;
                 }
-                balances.proved(page.get(index), reading.get().value().orElseThrow().balance(), reading.get().position());
+                balances.proved(
+                        page.get(index),
+                        reading.get().value().orElseThrow().balance(),
+                        reading.get().position());
                 highest = Math.max(highest, reading.get().position());
             }
         }
         return highest;
     }
 
-    private CompletableFuture<Reading<Account>> readAccount(int account, long minPosition, List<Integer> nodes, int turn, int attempts) {
+    private CompletableFuture<Reading<Account>> readAccount(
+            int account, long minPosition, List<Integer> nodes, int turn, int attempts) {
         var reading = client(nodes.get(turn % nodes.size())).read(new Query.OfAccount(account), minPosition);
-        return attempts == 1 ? reading : reading.exceptionallyCompose(_ -> readAccount(account, minPosition, nodes, turn + 1, attempts - 1));
+        return attempts == 1
+                ? reading
+                : reading.exceptionallyCompose(_ -> readAccount(account, minPosition, nodes, turn + 1, attempts - 1));
     }
 
     private List<Integer> honestNodes() {
-        return IntStream.range(0, stage.nodes().size()).filter(stage.faults()::isHonest).boxed().toList();
+        return IntStream.range(0, stage.nodes().size())
+                .filter(stage.faults()::isHonest)
+                .boxed()
+                .toList();
     }
 
     private NodeClient client(int node) {

@@ -33,6 +33,7 @@ public final class BenchCommand implements Callable<Integer> {
     private static final Duration COUNTDOWN = Duration.ofSeconds(1);
     /** A signal, or a change at the proxy, has taken effect within this. */
     private static final double SETTLING_SECONDS = 0.1;
+
     private static final int WARNINGS_SHOWN = 5;
 
     @Mixin
@@ -70,7 +71,11 @@ public final class BenchCommand implements Callable<Integer> {
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
         try (LocalNetwork network = new LocalNetwork(plan, wide, parentFolder)) {
-            output.progress("founding %,d members, %,d spaces and %s GB of posts".formatted(plan.workload().members(), plan.workload().spaces(), plan.workload().stateGigabytes()));
+            output.progress("founding %,d members, %,d spaces and %s GB of posts"
+                    .formatted(
+                            plan.workload().members(),
+                            plan.workload().spaces(),
+                            plan.workload().stateGigabytes()));
             Genesis genesis = network.found(nodeOptions, cores, this::crashed);
             try {
                 output.progress("starting " + plan.nodes() + " nodes");
@@ -84,16 +89,21 @@ public final class BenchCommand implements Callable<Integer> {
             options.put("node_cores", nodeCores);
             options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, plan.nodes()));
             options.put("node_settings", nodeOptions.settings());
-            options.put("machine_cores", Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));
+            options.put(
+                    "machine_cores",
+                    Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));
             options.put("proxy_tick_p99_ms", network.proxyTickP99Millis());
         }
         return output.report(plan, options, List.of(record));
     }
 
-    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis) throws InterruptedException, ExecutionException {
-        try (var clients = new ClientMachine(plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress)) {
+    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis)
+            throws InterruptedException, ExecutionException {
+        try (var clients =
+                new ClientMachine(plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
-            List<Integer> unready = clients.awaitNodes(() -> Instant.now().isAfter(deadline) || !findings.violations().isEmpty());
+            List<Integer> unready = clients.awaitNodes(() ->
+                    Instant.now().isAfter(deadline) || !findings.violations().isEmpty());
             if (!unready.isEmpty()) {
                 throw new IllegalStateException("nodes " + unready + " did not start to serve");
             }
@@ -112,7 +122,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     /** Takes each step when it is due, and returns the latest that any was done, in seconds. */
-    private double inflict(Timeline timeline, LocalNetwork network, RunClock clock) throws IOException, InterruptedException {
+    private double inflict(Timeline timeline, LocalNetwork network, RunClock clock)
+            throws IOException, InterruptedException {
         double lateSeconds = 0;
         for (Timeline.Step step : timeline.steps()) {
             clock.sleepUntil(step.seconds());
@@ -129,7 +140,8 @@ public final class BenchCommand implements Callable<Integer> {
         }
         for (Fault fault : plan.workload().faults()) {
             if (!LocalNetwork.canInflict(fault.effect())) {
-                throw new WorkloadException("the fault " + fault.name() + " is not supported yet: only kill, pause, partition and slow are");
+                throw new WorkloadException("the fault " + fault.name()
+                        + " is not supported yet: only kill, pause, partition and slow are");
             }
         }
     }

@@ -24,8 +24,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.net.http.HttpClient;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,15 +53,24 @@ final class ClientMachine implements AutoCloseable {
     private final Driver driver;
     private final Map<Integer, Usage> usages = new TreeMap<>();
 
-    ClientMachine(Plan plan, Share share, Hash network, List<Endpoint> endpoints, Findings findings, Consumer<String> progress) {
+    ClientMachine(
+            Plan plan,
+            Share share,
+            Hash network,
+            List<Endpoint> endpoints,
+            Findings findings,
+            Consumer<String> progress) {
         this.plan = plan;
         this.endpoints = endpoints;
         this.findings = findings;
         this.progress = progress;
         history = new History(findings);
-        transport = new Transport(Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
+        transport = new Transport(
+                Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
-        List<NodeClient> nodes = endpoints.stream().map(endpoint -> transport.connect(endpoint.forClients(), verifier)).toList();
+        List<NodeClient> nodes = endpoints.stream()
+                .map(endpoint -> transport.connect(endpoint.forClients(), verifier))
+                .toList();
         stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
         driver = new Driver(stage, history);
     }
@@ -76,9 +83,14 @@ final class ClientMachine implements AutoCloseable {
             Thread.sleep(POLL_PERIOD);
             List<Integer> asked = waiting;
             var readiness = asked.stream().map(this::isReady).toList();
-            waiting = IntStream.range(0, asked.size()).filter(index -> !readiness.get(index).join()).mapToObj(asked::get).toList();
+            waiting = IntStream.range(0, asked.size())
+                    .filter(index -> !readiness.get(index).join())
+                    .mapToObj(asked::get)
+                    .toList();
         } while (!waiting.isEmpty() && !givesUp.getAsBoolean());
-        if (verifier.genesis().filter(genesis -> !genesis.name().equals(plan.networkName())).isPresent()) {
+        if (verifier.genesis()
+                .filter(genesis -> !genesis.name().equals(plan.networkName()))
+                .isPresent()) {
             throw new IllegalStateException("the nodes were founded for another workload, scaling or number of nodes");
         }
         return waiting;
@@ -86,10 +98,15 @@ final class ClientMachine implements AutoCloseable {
 
     Performance drive(RunClock clock) throws InterruptedException {
         Map<Integer, Meter> meters = new TreeMap<>();
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            IntStream.range(0, plan.nodes()).filter(stage.share()::owns).forEach(node -> meters.put(node, new Meter(http, endpoints.get(node).forMetrics(), clock)));
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            IntStream.range(0, plan.nodes())
+                    .filter(stage.share()::owns)
+                    .forEach(node ->
+                            meters.put(node, new Meter(http, endpoints.get(node).forMetrics(), clock)));
             try {
-                return driver.run(clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
+                return driver.run(
+                        clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
             } finally {
                 meters.values().forEach(Meter::stop);
                 for (var meter : meters.entrySet()) {
@@ -112,7 +129,9 @@ final class ClientMachine implements AutoCloseable {
                 performance.tally(),
                 performance.payouts(),
                 performance.comebacks().stream().map(this::measure).toList(),
-                usages.values().stream().map(usage -> usage.cost(peakStart, peakEnd)).toList(),
+                usages.values().stream()
+                        .map(usage -> usage.cost(peakStart, peakEnd))
+                        .toList(),
                 order,
                 findings.violations());
     }
@@ -124,7 +143,10 @@ final class ClientMachine implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> isReady(int node) {
-        return stage.nodes().get(node).read(new Query.OfAccount(0), 0).handle((reading, _) -> reading != null && reading.block().height() > 0);
+        return stage.nodes()
+                .get(node)
+                .read(new Query.OfAccount(0), 0)
+                .handle((reading, _) -> reading != null && reading.block().height() > 0);
     }
 
     private ShareRecord.Order checkOrder(List<Outage> outages) throws InterruptedException {
@@ -134,12 +156,19 @@ final class ClientMachine implements AutoCloseable {
         Optional<Genesis> genesis = verifier.genesis();
         if (current.isEmpty() || genesis.isEmpty()) {
             for (Promise unchecked : List.of(Promise.P1, Promise.P2, Promise.P3, Promise.CREDITS_CONSERVED)) {
-                findings.add(unchecked, "no node serves position %d, so there is no final order to check against".formatted(finalPosition));
+                findings.add(
+                        unchecked,
+                        "no node serves position %d, so there is no final order to check against"
+                                .formatted(finalPosition));
             }
             return new ShareRecord.Order(0, 0, Map.of());
         }
         audit.compareStateHashes(current, finalPosition);
-        Balances balances = new Balances(IntStream.range(0, plan.cast().accounts()).mapToLong(plan.cast()::startingCredits).toArray(), findings);
+        Balances balances = new Balances(
+                IntStream.range(0, plan.cast().accounts())
+                        .mapToLong(plan.cast()::startingCredits)
+                        .toArray(),
+                findings);
         long readPosition = audit.readBalances(current, finalPosition, balances);
         OrderCheck check = new OrderCheck(history, findings);
         FinalOrder order = new FinalOrder(stage, current, genesis.get().header(), check, balances, findings);
@@ -155,7 +184,8 @@ final class ClientMachine implements AutoCloseable {
         if (comeback.servedSeconds().isEmpty()) {
             new NodeCheck(findings).neverServedAgain(comeback.node(), fault.name());
         }
-        double fetched = Objects.requireNonNull(usages.get(comeback.node())).megabytesReceived(fault.endSeconds(), served);
+        double fetched =
+                Objects.requireNonNull(usages.get(comeback.node())).megabytesReceived(fault.endSeconds(), served);
         return new ShareRecord.Recovery(comeback.fault(), served - fault.endSeconds(), fetched);
     }
 }

@@ -22,7 +22,10 @@ record Cores(int nodes, int perNode, List<Integer> pinnable) {
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     static Cores shared(int nodes) {
-        return new Cores(nodes, Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, MIN_PER_NODE, MAX_PER_NODE), List.of());
+        return new Cores(
+                nodes,
+                Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, MIN_PER_NODE, MAX_PER_NODE),
+                List.of());
     }
 
     static Cores pinned(int nodes, int perNode) throws IOException {
@@ -31,12 +34,16 @@ record Cores(int nodes, int perNode, List<Integer> pinnable) {
         }
         List<Integer> allowed = Files.readAllLines(STATUS).stream()
                 .filter(line -> line.startsWith(ALLOWED))
-                .flatMap(line -> Arrays.stream(line.substring(ALLOWED.length()).strip().split(",")))
+                .flatMap(line ->
+                        Arrays.stream(line.substring(ALLOWED.length()).strip().split(",")))
                 .map(range -> range.split("-"))
-                .flatMap(ends -> IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])).boxed())
+                .flatMap(ends -> IntStream.rangeClosed(
+                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                        .boxed())
                 .toList();
         if (perNode < 1 || (long) nodes * perNode > allowed.size()) {
-            throw new WorkloadException("--node-cores: %d nodes cannot each have %d of this machine's %d cores".formatted(nodes, perNode, allowed.size()));
+            throw new WorkloadException("--node-cores: %d nodes cannot each have %d of this machine's %d cores"
+                    .formatted(nodes, perNode, allowed.size()));
         }
         return new Cores(nodes, perNode, allowed);
     }
@@ -49,7 +56,13 @@ record Cores(int nodes, int perNode, List<Integer> pinnable) {
     /** Keeps the runner off the nodes' cores, if there are any others. */
     void confineRunner() throws IOException {
         if (nodes * perNode < pinnable.size()) {
-            Shell.run("taskset", "-a", "-p", "-c", list(nodes * perNode, pinnable.size()), String.valueOf(ProcessHandle.current().pid()));
+            Shell.run(
+                    "taskset",
+                    "-a",
+                    "-p",
+                    "-c",
+                    list(nodes * perNode, pinnable.size()),
+                    String.valueOf(ProcessHandle.current().pid()));
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class FinalOrder {
     /** Client machines compare the blocks at every so many heights with one another. */
     private static final int LANDMARK_SPACING = 64;
+
     private static final int ATTEMPTS_PER_NODE = 3;
 
     private final Stage stage;
@@ -32,7 +33,13 @@ final class FinalOrder {
     private BlockHeader tip;
     private int turn;
 
-    FinalOrder(Stage stage, List<Integer> nodes, BlockHeader genesis, OrderCheck check, Balances balances, Findings findings) {
+    FinalOrder(
+            Stage stage,
+            List<Integer> nodes,
+            BlockHeader genesis,
+            OrderCheck check,
+            Balances balances,
+            Findings findings) {
         this.stage = stage;
         this.nodes = nodes;
         this.tip = genesis;
@@ -50,7 +57,10 @@ final class FinalOrder {
             List<Block> blocks = next.join().orElse(List.of());
             failures = blocks.isEmpty() ? failures + 1 : 0;
             if (failures > ATTEMPTS_PER_NODE * nodes.size()) {
-                findings.add(Promise.P1, "no node gave the block at height %d, so the order from there on is lost".formatted(tip.height() + 1));
+                findings.add(
+                        Promise.P1,
+                        "no node gave the block at height %d, so the order from there on is lost"
+                                .formatted(tip.height() + 1));
                 return;
             }
             next = fetch(tip.height() + blocks.size() + 1);
@@ -74,15 +84,19 @@ final class FinalOrder {
     private void follow(Block block) {
         BlockHeader header = block.header();
         List<BlockBody.Entry> entries = BlockBody.of(block).entries();
-        if (!header.previous().equals(tip.hash(stage.network())) || header.position() != tip.position() + entries.size()) {
-            findings.add(Promise.P2, "the block at height %d does not follow from the one before".formatted(header.height()));
+        if (!header.previous().equals(tip.hash(stage.network()))
+                || header.position() != tip.position() + entries.size()) {
+            findings.add(
+                    Promise.P2,
+                    "the block at height %d does not follow from the one before".formatted(header.height()));
         }
         long position = tip.position();
         for (BlockBody.Entry entry : entries) {
             position++;
             check.action(entry.action().id(), Placement.of(position, entry.outcome()));
             if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Transfer transfer) {
-                balances.transferred((int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position);
+                balances.transferred(
+                        (int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position);
             }
         }
         tip = header;

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 
 /** Founds a plan's network. The same plan and addresses give the same genesis on every machine. */
 final class Founder {
-    private static final long FOUNDING_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+    private static final long FOUNDING_MILLIS =
+            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
     private final Plan plan;
     private final Cast cast;
@@ -34,7 +35,8 @@ final class Founder {
     }
 
     NodeKeys keysOf(int node) {
-        return NodeKeys.fromPhrase("bench seed %d node %d".formatted(plan.workload().seed(), node));
+        return NodeKeys.fromPhrase(
+                "bench seed %d node %d".formatted(plan.workload().seed(), node));
     }
 
     Genesis found(Path foundingState, List<Address> peerAddresses) throws IOException {
@@ -80,7 +82,12 @@ final class Founder {
 
     private Roster roster(List<Address> peerAddresses) {
         List<Seat> seats = IntStream.range(0, plan.nodes())
-                .mapToObj(node -> keysOf(node).seat(node, SigningKey.fromSeed(cast.secret("operator", node)).publicKey(), peerAddresses.get(node)))
+                .mapToObj(node -> keysOf(node)
+                        .seat(
+                                node,
+                                SigningKey.fromSeed(cast.secret("operator", node))
+                                        .publicKey(),
+                                peerAddresses.get(node)))
                 .toList();
         return new Roster(0, seats);
     }

@@ -3,7 +3,6 @@ package coop.tidewater.lab.bench;
 import coop.tidewater.lab.wan.Conditions;
 import coop.tidewater.lab.wan.Proxy;
 import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.lab.workload.FaultPlan.Strike;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
@@ -11,7 +10,6 @@ import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +50,8 @@ final class LocalNetwork implements AutoCloseable {
             command.addAll(options.command(home, options.heapMegabytes(plan, plan.nodes()), cores.perNode()));
             nodes.add(new LocalNode(home, command, onCrash));
             boolean isSlowed = suffers(node, Fault.Slow.class);
-            endpoints.add(new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
+            endpoints.add(
+                    new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
         }
         return genesis;
     }
@@ -69,7 +68,10 @@ final class LocalNetwork implements AutoCloseable {
 
     /** Whether {@link #take} can bring this about. */
     static boolean canInflict(Fault.Effect effect) {
-        return effect instanceof Fault.Kill || effect instanceof Fault.Pause || effect instanceof Fault.Partition || effect instanceof Fault.Slow;
+        return effect instanceof Fault.Kill
+                || effect instanceof Fault.Pause
+                || effect instanceof Fault.Partition
+                || effect instanceof Fault.Slow;
     }
 
     void take(Timeline.Step step) throws IOException {
@@ -82,7 +84,9 @@ final class LocalNetwork implements AutoCloseable {
                 case Fault.Pause _ when step.begins() -> node.pause(scratch);
                 case Fault.Pause _ -> node.resume();
                 case Fault.Partition _, Fault.Slow _ -> {}
-                default -> throw new IllegalArgumentException("cannot inflict " + step.strike().fault().name());
+                default ->
+                    throw new IllegalArgumentException(
+                            "cannot inflict " + step.strike().fault().name());
             }
         }
     }
@@ -124,7 +128,8 @@ final class LocalNetwork implements AutoCloseable {
         Map<String, String> settings = new HashMap<>();
         for (int peer = 0; peer < node; peer++) {
             if (isDisturbed(node) || isDisturbed(peer)) {
-                int port = proxy.open(node, peer, peerAddresses.get(peer).resolve()).getPort();
+                int port = proxy.open(node, peer, peerAddresses.get(peer).resolve())
+                        .getPort();
                 settings.put("dial." + peer, Address.loopback(port).toString());
             }
         }
@@ -136,6 +141,8 @@ final class LocalNetwork implements AutoCloseable {
     }
 
     private boolean suffers(int node, Class<? extends Fault.Effect> effect) {
-        return plan.faults().strikes().stream().anyMatch(strike -> effect.isInstance(strike.fault().effect()) && strike.nodes().contains(node));
+        return plan.faults().strikes().stream()
+                .anyMatch(strike -> effect.isInstance(strike.fault().effect())
+                        && strike.nodes().contains(node));
     }
 }

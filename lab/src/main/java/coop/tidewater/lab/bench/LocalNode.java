@@ -33,7 +33,8 @@ final class LocalNode {
         if (!isRetired) {
             process = new ProcessBuilder(command)
                     .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.outputFile().toFile()))
+                    .redirectOutput(
+                            ProcessBuilder.Redirect.appendTo(folder.outputFile().toFile()))
                     .start();
             var _ = process.onExit().thenAccept(this::ended);
         }
@@ -73,7 +74,9 @@ final class LocalNode {
 
     List<String> log() {
         try {
-            return new String(Files.readAllBytes(folder.outputFile()), StandardCharsets.UTF_8).lines().toList();
+            return new String(Files.readAllBytes(folder.outputFile()), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
         } catch (IOException unreadable) {
             return List.of();
         }
@@ -83,8 +86,10 @@ final class LocalNode {
         if (ended.equals(process)) {
             process = null;
             List<String> log = log();
-            String lastWords = String.join("\n    ", log.subList(Math.max(0, log.size() - LAST_WORDS_LINES), log.size()));
-            onCrash.accept("%s ended by itself with exit code %d:%n    %s".formatted(folder.path().getFileName(), ended.exitValue(), lastWords));
+            String lastWords =
+                    String.join("\n    ", log.subList(Math.max(0, log.size() - LAST_WORDS_LINES), log.size()));
+            onCrash.accept("%s ended by itself with exit code %d:%n    %s"
+                    .formatted(folder.path().getFileName(), ended.exitValue(), lastWords));
         }
     }
 }

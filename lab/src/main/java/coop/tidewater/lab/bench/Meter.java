@@ -32,7 +32,9 @@ final class Meter {
     Meter(HttpClient http, Address api, RunClock clock) {
         this.http = http;
         this.clock = clock;
-        request = HttpRequest.newBuilder(URI.create("http://" + api + "/metrics")).timeout(TIMEOUT).build();
+        request = HttpRequest.newBuilder(URI.create("http://" + api + "/metrics"))
+                .timeout(TIMEOUT)
+                .build();
         thread = Thread.ofVirtual().start(this::watch);
     }
 

@@ -16,7 +16,10 @@ final class NodeOptions {
     private static final int ACCOUNTS_PER_HEAP_MEGABYTE = 1024;
     private static final double MAX_SHARE_OF_MEMORY_FOR_HEAPS = 0.55;
 
-    @Option(names = "--node-heap-mb", paramLabel = "MB", description = "Each node's heap. By default it suits the population.")
+    @Option(
+            names = "--node-heap-mb",
+            paramLabel = "MB",
+            description = "Each node's heap. By default it suits the population.")
     private int heapMegabytes;
 
     @Option(names = "--node-setting", paramLabel = "NAME=VALUE", description = "A line for each node's configuration.")
@@ -33,7 +36,8 @@ final class NodeOptions {
         if (heapMegabytes > 0) {
             return heapMegabytes;
         }
-        long memoryMegabytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long memoryMegabytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         int affordable = (int) (memoryMegabytes * MAX_SHARE_OF_MEMORY_FOR_HEAPS / nodesOnThisMachine);
         int wanted = BASE_HEAP_MEGABYTES + plan.cast().accounts() / ACCOUNTS_PER_HEAP_MEGABYTE;
         return Math.max(MIN_HEAP_MEGABYTES, Math.min(wanted, affordable));

@@ -51,9 +51,12 @@ final class Output {
         options.put("member_factor", plan.scaling().memberFactor());
         options.put("time_factor", plan.scaling().timeFactor());
         options.put("state_gb", plan.workload().stateGigabytes());
-        options.put("requests_share_a_message_within_ms", Driver.TURN.plus(ClientMachine.LINGER).toMillis());
+        options.put(
+                "requests_share_a_message_within_ms",
+                Driver.TURN.plus(ClientMachine.LINGER).toMillis());
         options.putAll(runnerOptions);
-        Report report = new Reporter(plan.workload(), plan.faults(), records).report(plan.nodes(), options, Shell.commit());
+        Report report =
+                new Reporter(plan.workload(), plan.faults(), records).report(plan.nodes(), options, Shell.commit());
         if (json != null) {
             Files.writeString(json, Json.write(report));
         }

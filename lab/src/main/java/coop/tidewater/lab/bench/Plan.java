@@ -29,6 +29,7 @@ record Plan(Scaling scaling, Cast cast, FaultPlan faults) {
     /** It differs from plan to plan, so that machines that were given different ones find out. */
     String networkName() {
         String description = nodes() + " nodes, " + workload();
-        return "bench %016x".formatted(Hash.of(description.getBytes(StandardCharsets.UTF_8)).first());
+        return "bench %016x"
+                .formatted(Hash.of(description.getBytes(StandardCharsets.UTF_8)).first());
     }
 }

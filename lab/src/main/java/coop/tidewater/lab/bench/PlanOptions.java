@@ -24,7 +24,10 @@ final class PlanOptions {
     @Option(names = "--member-factor", paramLabel = "X", description = "Multiplies members, spaces, senders and state.")
     private double memberFactor = 1;
 
-    @Option(names = "--time-factor", paramLabel = "X", description = "Multiplies the times of phases, batches and faults.")
+    @Option(
+            names = "--time-factor",
+            paramLabel = "X",
+            description = "Multiplies the times of phases, batches and faults.")
     private double timeFactor = 1;
 
     @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")

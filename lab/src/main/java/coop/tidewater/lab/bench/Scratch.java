@@ -22,7 +22,8 @@ final class Scratch implements AutoCloseable {
     private final Process janitor;
 
     Scratch(Path parent) throws IOException {
-        path = Files.createTempDirectory(Files.createDirectories(parent), "commons-bench-").toAbsolutePath();
+        path = Files.createTempDirectory(Files.createDirectories(parent), "commons-bench-")
+                .toAbsolutePath();
         janitor = new ProcessBuilder("sh", "-c", JANITOR, path.toString())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)

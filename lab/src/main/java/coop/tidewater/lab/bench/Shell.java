@@ -19,7 +19,15 @@ final class Shell {
     /** The commit that is being measured, marked if the working tree differs from it. */
     static String commit() {
         try {
-            return run("git", "-C", System.getProperty("commons.root", "."), "describe", "--always", "--dirty", "--abbrev=40", "--exclude=*");
+            return run(
+                    "git",
+                    "-C",
+                    System.getProperty("commons.root", "."),
+                    "describe",
+                    "--always",
+                    "--dirty",
+                    "--abbrev=40",
+                    "--exclude=*");
         } catch (IOException noRepository) {
             return "unknown";
         }

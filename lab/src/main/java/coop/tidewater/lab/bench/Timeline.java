@@ -24,7 +24,9 @@ record Timeline(int nodes, List<Step> steps) {
             List<Set<Integer>> partitions = new ArrayList<>();
             for (Strike held : inForce) {
                 if (held.fault().effect() instanceof Fault.Slow slow) {
-                    held.nodes().forEach(node -> slowed.put(node, new Slowdown(slow.delayMillis(), slow.loss(), slow.megabitsPerSecond())));
+                    held.nodes()
+                            .forEach(node -> slowed.put(
+                                    node, new Slowdown(slow.delayMillis(), slow.loss(), slow.megabitsPerSecond())));
                 } else if (held.fault().effect() instanceof Fault.Partition) {
                     partitions.add(Set.copyOf(held.nodes()));
                 }
@@ -36,7 +38,8 @@ record Timeline(int nodes, List<Step> steps) {
             Set<Integer> down = new HashSet<>();
             for (Strike held : inForce) {
                 switch (held.fault().effect()) {
-                    case Fault.Kill _, Fault.PowerLoss _, Fault.Pause _, Fault.OldDisk _, Fault.Wipe _ -> down.addAll(held.nodes());
+                    case Fault.Kill _, Fault.PowerLoss _, Fault.Pause _, Fault.OldDisk _, Fault.Wipe _ ->
+                        down.addAll(held.nodes());
                     default -> {}
                 }
             }
@@ -59,7 +62,9 @@ record Timeline(int nodes, List<Step> steps) {
     static Timeline of(Plan plan) {
         List<Edge> edges = plan.faults().strikes().stream()
                 .filter(strike -> !strike.nodes().isEmpty())
-                .flatMap(strike -> Stream.of(new Edge(strike.fault().atSeconds(), strike, true), new Edge(strike.fault().endSeconds(), strike, false)))
+                .flatMap(strike -> Stream.of(
+                        new Edge(strike.fault().atSeconds(), strike, true),
+                        new Edge(strike.fault().endSeconds(), strike, false)))
                 .sorted(Comparator.comparingDouble(Edge::seconds).thenComparingInt(Edge::rank))
                 .toList();
         List<Step> steps = new ArrayList<>();

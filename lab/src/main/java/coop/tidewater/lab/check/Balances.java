@@ -33,7 +33,8 @@ public final class Balances {
 
     public void transferred(int payer, int payee, long amount, long position) {
         if (credits[payer] < amount) {
-            findings.add(Promise.CREDITS_CONSERVED, "account %d was overdrawn at position %d".formatted(payer, position));
+            findings.add(
+                    Promise.CREDITS_CONSERVED, "account %d was overdrawn at position %d".formatted(payer, position));
         }
         credits[payer] -= amount;
         credits[payee] += amount;
@@ -56,7 +57,9 @@ public final class Balances {
 
     public void finish() {
         if (!positionsToCompare.isEmpty()) {
-            findings.add(Promise.CREDITS_CONSERVED, "balances were proved at positions that end no block of the order: " + positionsToCompare);
+            findings.add(
+                    Promise.CREDITS_CONSERVED,
+                    "balances were proved at positions that end no block of the order: " + positionsToCompare);
         }
     }
 }

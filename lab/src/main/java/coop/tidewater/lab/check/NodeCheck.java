@@ -26,7 +26,9 @@ public final class NodeCheck {
     }
 
     public void neverReached(int node, long finalPosition) {
-        findings.add(Promise.P6, "node %d never proved that it had reached the final position, %d".formatted(node, finalPosition));
+        findings.add(
+                Promise.P6,
+                "node %d never proved that it had reached the final position, %d".formatted(node, finalPosition));
     }
 
     public void neverServedAgain(int node, String fault) {

@@ -9,7 +9,8 @@ import coop.tidewater.protocol.action.Outcome;
  */
 public record Placement(long position, int outcome, boolean succeeded) {
     public static Placement of(long position, Outcome outcome) {
-        int digest = (int) outcome.created().orElse(-1) << Byte.SIZE | outcome.verdict().code();
+        int digest = (int) outcome.created().orElse(-1) << Byte.SIZE
+                | outcome.verdict().code();
         return new Placement(position, digest, outcome.succeeded());
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cast {
     /** A Poisson count passes its mean by this many deviations about once in 10^15 runs. */
     private static final int SPARE_DEVIATIONS = 8;
+
     private static final double BYTES_PER_GIGABYTE = 1e9;
 
     private final Population population;
@@ -93,7 +94,8 @@ public final class Cast {
     }
 
     public byte[] secret(String purpose, int number) {
-        return Hash.of(new Encoder().text(purpose).fixed64(workload().seed()).varint(number)).bytes();
+        return Hash.of(new Encoder().text(purpose).fixed64(workload().seed()).varint(number))
+                .bytes();
     }
 
     /** Draws the preloaded posts, the same every time, and says how many there are. */
@@ -111,7 +113,9 @@ public final class Cast {
 
     private int mostTriggered(ToDoubleFunction<Hostile> probability) {
         double mean = workload().phases().stream()
-                .mapToDouble(phase -> phase.seconds() * phase.rate() * probability.applyAsDouble(phase.traffic().hostile()))
+                .mapToDouble(phase -> phase.seconds()
+                        * phase.rate()
+                        * probability.applyAsDouble(phase.traffic().hostile()))
                 .sum();
         return (int) Math.ceil(mean + SPARE_DEVIATIONS * (Math.sqrt(mean) + 2));
     }

@@ -39,7 +39,9 @@ final class Crowd {
         Workload workload = stage.workload();
         random = workload.random("follow-ups of share " + stage.share().index());
         receipted = new Reservoir<>(REPLAYABLE_ACTIONS, random);
-        phaseEndSeconds = IntStream.rangeClosed(1, workload.phases().size()).mapToDouble(workload::startSeconds).toArray();
+        phaseEndSeconds = IntStream.rangeClosed(1, workload.phases().size())
+                .mapToDouble(workload::startSeconds)
+                .toArray();
     }
 
     void perform(Cue cue) {
@@ -52,8 +54,12 @@ final class Crowd {
                 recorder.submit(recorder.enter(forgery.action(), Nature.FORGED), forgery.node());
             }
             case Cue.Race race -> {
-                tally.count(race.action().operation() instanceof Operation.Transfer ? "hostile: double spend" : "hostile: role race");
-                recorder.raced(race(race.due(), race.action(), race.node()), race(race.due(), race.rival(), race.rivalNode()));
+                tally.count(
+                        race.action().operation() instanceof Operation.Transfer
+                                ? "hostile: double spend"
+                                : "hostile: role race");
+                recorder.raced(
+                        race(race.due(), race.action(), race.node()), race(race.due(), race.rival(), race.rivalNode()));
             }
         }
     }
@@ -65,11 +71,15 @@ final class Crowd {
         errands.start(cue.due().seconds(), traffic.retry(), cue.node(), new Errands.Task() {
             @Override
             public void attempt(int node, Errand errand) {
-                recorder.submit(sent, node, answer -> {
-                    if (errand.finish(answer.seconds())) {
-                        receipted(cue, sent, answer);
-                    }
-                }, _ -> {});
+                recorder.submit(
+                        sent,
+                        node,
+                        answer -> {
+                            if (errand.finish(answer.seconds())) {
+                                receipted(cue, sent, answer);
+                            }
+                        },
+                        _ -> {});
             }
 
             @Override
@@ -79,7 +89,9 @@ final class Crowd {
         });
         if (random.nextDouble() < traffic.hostile().resubmit()) {
             tally.count("hostile: resubmit");
-            loop.at(loop.seconds() + random.nextDouble(MAX_RESUBMIT_DELAY_SECONDS), () -> recorder.submit(sent, otherNode(cue.node())));
+            loop.at(
+                    loop.seconds() + random.nextDouble(MAX_RESUBMIT_DELAY_SECONDS),
+                    () -> recorder.submit(sent, otherNode(cue.node())));
         }
         if (random.nextDouble() < traffic.hostile().replay()) {
             receipted.draw().ifPresent(old -> {
@@ -95,14 +107,20 @@ final class Crowd {
         if (random.nextDouble() < traffic(cue.due()).confirm()) {
             tally.count("confirming reads");
             Due now = new Due(answer.seconds(), cue.due().phase());
-            read(new Cue.Read(now, (int) cue.action().signer(), changedBy(cue.action(), answer.value()), otherNode(answer.node())));
+            read(new Cue.Read(
+                    now,
+                    (int) cue.action().signer(),
+                    changedBy(cue.action(), answer.value()),
+                    otherNode(answer.node())));
         }
     }
 
     private void measure(Cue.Submit cue, double receiptSeconds) {
         double wait = receiptSeconds - cue.due().seconds();
         tally.byPhase().get(cue.due().phase()).add(wait);
-        tally.byCoop().get(stage.cast().population().coopOf((int) cue.action().signer())).add(wait);
+        tally.byCoop()
+                .get(stage.cast().population().coopOf((int) cue.action().signer()))
+                .add(wait);
         if (!stage.faults().isUnderFault(cue.node(), cue.due().seconds())) {
             tally.healthyEntry().add(wait);
         }
@@ -136,17 +154,23 @@ final class Crowd {
     /** A racer whose rival took its number can never get a receipt. The proof of that is its answer. */
     private Sent race(Due due, Action action, int firstNode) {
         Sent sent = recorder.enter(action, Nature.RACER);
-        errands.start(due.seconds(), traffic(due).retry(), firstNode, (node, errand) -> recorder.submit(sent, node, answer -> errand.finish(answer.seconds()), failure -> {
-            if (failure instanceof ActionClosedException) {
-                errand.finish(loop.seconds());
-            }
-        }));
+        errands.start(
+                due.seconds(),
+                traffic(due).retry(),
+                firstNode,
+                (node, errand) -> recorder.submit(sent, node, answer -> errand.finish(answer.seconds()), failure -> {
+                    if (failure instanceof ActionClosedException) {
+                        errand.finish(loop.seconds());
+                    }
+                }));
         return sent;
     }
 
     private static Query<?> changedBy(Action action, Receipt receipt) {
         return switch (action.operation()) {
-            case Operation.Publish _ when receipt.outcome().succeeded() -> new Query.OfPost(receipt.outcome().created().orElseThrow());
+            case Operation.Publish _
+            when receipt.outcome().succeeded() ->
+                new Query.OfPost(receipt.outcome().created().orElseThrow());
             case Operation.SetRole change -> new Query.OfAccount(change.member());
             default -> new Query.OfAccount(action.signer());
         };

@@ -19,6 +19,7 @@ public final class Driver implements AutoCloseable {
 
     /** How long a node has to serve again after the last fault has ended. Only a node that is stuck should need it. */
     private static final double COMEBACK_PATIENCE_SECONDS = 300;
+
     private static final double PROGRESS_PERIOD_SECONDS = 10;
     private static final int MAX_SIGNERS = 4;
 
@@ -42,7 +43,8 @@ public final class Driver implements AutoCloseable {
     }
 
     /** @param onServed told of each node as it serves again after a fault */
-    public Performance run(RunClock clock, IntConsumer onServed, Consumer<String> progress) throws InterruptedException {
+    public Performance run(RunClock clock, IntConsumer onServed, Consumer<String> progress)
+            throws InterruptedException {
         Workload workload = stage.workload();
         Loop loop = new Loop(clock);
         Recorder recorder = new Recorder(stage, loop, tally, history);
@@ -56,14 +58,17 @@ public final class Driver implements AutoCloseable {
 
         double loadEnd = workload.seconds();
         double drainEnd = loadEnd + workload.longestGiveUpSeconds();
-        double faultsEnd = workload.faults().stream().mapToDouble(Fault::endSeconds).max().orElse(0);
+        double faultsEnd =
+                workload.faults().stream().mapToDouble(Fault::endSeconds).max().orElse(0);
         boolean isOver = false;
         while (!isOver) {
             double now = clock.seconds();
             prompter.prompt(now, crowd::perform);
             if (loop.turn()) {
-                boolean isDrained = now > drainEnd || (errands.areAllOver() && payRuns.stream().allMatch(PayRun::isOver));
-                boolean areAllBack = now > faultsEnd + COMEBACK_PATIENCE_SECONDS || probes.stream().allMatch(Probe::isOver);
+                boolean isDrained = now > drainEnd
+                        || (errands.areAllOver() && payRuns.stream().allMatch(PayRun::isOver));
+                boolean areAllBack = now > faultsEnd + COMEBACK_PATIENCE_SECONDS
+                        || probes.stream().allMatch(Probe::isOver);
                 isOver = prompter.isFinished() && now > Math.max(loadEnd, faultsEnd) && isDrained && areAllBack;
                 LockSupport.parkNanos(TURN.toNanos());
             }
@@ -71,7 +76,10 @@ public final class Driver implements AutoCloseable {
                 throw new InterruptedException("the run was interrupted");
             }
         }
-        return new Performance(tally, payRuns.stream().map(PayRun::payout).toList(), probes.stream().map(Probe::comeback).toList());
+        return new Performance(
+                tally,
+                payRuns.stream().map(PayRun::payout).toList(),
+                probes.stream().map(Probe::comeback).toList());
     }
 
     @Override
@@ -84,7 +92,9 @@ public final class Driver implements AutoCloseable {
         List<PayRun> payRuns = new ArrayList<>();
         List<Workload.Batch> batches = stage.workload().batches();
         for (int batch = 0; batch < batches.size(); batch++) {
-            for (int coop = batches.get(batch).firstCoop(); coop <= batches.get(batch).lastCoop(); coop++) {
+            for (int coop = batches.get(batch).firstCoop();
+                    coop <= batches.get(batch).lastCoop();
+                    coop++) {
                 if (stage.share().owns(stage.cast().population().treasuryOf(coop))) {
                     payRuns.add(new PayRun(stage, loop, recorder, errands, signers, batch, coop));
                 }
@@ -109,7 +119,12 @@ public final class Driver implements AutoCloseable {
         loop.at(seconds, () -> {
             Waits waits = tally.overall();
             progress.accept("%.0f s: %,d receipted, %,d given up, %,d retries; p99 so far %.0f ms"
-                    .formatted(seconds, waits.count() - waits.givenUp(), waits.givenUp(), tally.counts().getOrDefault("retries", 0L), waits.millisAt(99)));
+                    .formatted(
+                            seconds,
+                            waits.count() - waits.givenUp(),
+                            waits.givenUp(),
+                            tally.counts().getOrDefault("retries", 0L),
+                            waits.millisAt(99)));
             reportProgress(loop, seconds + PROGRESS_PERIOD_SECONDS, progress);
         });
     }

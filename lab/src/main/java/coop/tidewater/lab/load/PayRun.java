@@ -69,14 +69,20 @@ final class PayRun {
         int end = Math.clamp((long) paid + givenUp + window.size(), first, payees.length);
         started = end;
         signers.execute(() -> {
-            List<Action> transfers = IntStream.range(first, end).mapToObj(this::sign).toList();
+            List<Action> transfers =
+                    IntStream.range(first, end).mapToObj(this::sign).toList();
             loop.execute(() -> transfers.forEach(this::send));
         });
     }
 
     private Action sign(int index) {
         long number = (batch + 1) * NUMBERS_PER_BATCH + index;
-        return Action.sign(stage.network(), treasury, stage.cast().key(treasury), number, new Operation.Transfer(payees[index], 1));
+        return Action.sign(
+                stage.network(),
+                treasury,
+                stage.cast().key(treasury),
+                number,
+                new Operation.Transfer(payees[index], 1));
     }
 
     private void send(Action transfer) {
@@ -85,14 +91,18 @@ final class PayRun {
         errands.start(sentSeconds, retry, stage.cast().population().homeOf(treasury), new Errands.Task() {
             @Override
             public void attempt(int node, Errand errand) {
-                recorder.submit(sent, node, answer -> {
-                    if (errand.finish(answer.seconds())) {
-                        paid++;
-                        lastReceiptSeconds = Math.max(lastReceiptSeconds, answer.seconds());
-                        window.grow();
-                        topUpSoon();
-                    }
-                }, _ -> window.shrink(sentSeconds, loop.seconds()));
+                recorder.submit(
+                        sent,
+                        node,
+                        answer -> {
+                            if (errand.finish(answer.seconds())) {
+                                paid++;
+                                lastReceiptSeconds = Math.max(lastReceiptSeconds, answer.seconds());
+                                window.grow();
+                                topUpSoon();
+                            }
+                        },
+                        _ -> window.shrink(sentSeconds, loop.seconds()));
             }
 
             @Override

@@ -36,8 +36,11 @@ final class Probe {
 
     void schedule() {
         int prober = stage.cast().prober(node);
-        Action action = Action.sign(stage.network(), prober, stage.cast().key(prober), fault, new Operation.Transfer(0, 1));
-        loop.at(stage.workload().faults().get(fault).endSeconds(), () -> ask(recorder.enter(action, Nature.MUST_SUCCEED)));
+        Action action =
+                Action.sign(stage.network(), prober, stage.cast().key(prober), fault, new Operation.Transfer(0, 1));
+        loop.at(
+                stage.workload().faults().get(fault).endSeconds(),
+                () -> ask(recorder.enter(action, Nature.MUST_SUCCEED)));
     }
 
     boolean isOver() {
@@ -56,10 +59,14 @@ final class Probe {
             read(sent.action().signer());
         } else if (!isSubmitting) {
             isSubmitting = true;
-            recorder.submit(sent, node, _ -> {
-                isReceipted = true;
-                read(sent.action().signer());
-            }, _ -> isSubmitting = false);
+            recorder.submit(
+                    sent,
+                    node,
+                    _ -> {
+                        isReceipted = true;
+                        read(sent.action().signer());
+                    },
+                    _ -> isSubmitting = false);
         }
         loop.at(loop.seconds() + PERIOD_SECONDS, () -> ask(sent));
     }

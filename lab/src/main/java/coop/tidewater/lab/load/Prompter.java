@@ -89,7 +89,8 @@ final class Prompter implements AutoCloseable {
         List<Supplier<Cue>> full = List.copyOf(unsigned);
         unsigned.clear();
         try {
-            pages.put(CompletableFuture.supplyAsync(() -> full.stream().map(Supplier::get).toList(), signers));
+            pages.put(CompletableFuture.supplyAsync(
+                    () -> full.stream().map(Supplier::get).toList(), signers));
         } catch (InterruptedException closed) {
             throw new CancellationException("the run was ended early");
         }

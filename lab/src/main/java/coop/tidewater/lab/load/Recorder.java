@@ -62,12 +62,20 @@ final class Recorder {
     }
 
     void submit(Sent sent, int node, Consumer<Answer<Receipt>> receipted, Consumer<LedgerException> failed) {
-        await(client(node).submit(sent.action()), node, answer -> {
+        await(
+                client(node).submit(sent.action()),
+                node,
+                answer -> {
                     Receipt receipt = answer.value();
-                    history.receipted(sent.entry(), Placement.of(receipt.position(), receipt.outcome()), answer.seconds());
-                    saw(sent.action().signer(), receipt.position(), receipt.block().header());
+                    history.receipted(
+                            sent.entry(), Placement.of(receipt.position(), receipt.outcome()), answer.seconds());
+                    saw(
+                            sent.action().signer(),
+                            receipt.position(),
+                            receipt.block().header());
                     receipted.accept(answer);
-                }, failure -> {
+                },
+                failure -> {
                     if (failure instanceof ActionClosedException) {
                         history.refusedAsUsed(sent.entry());
                     }
@@ -76,7 +84,10 @@ final class Recorder {
     }
 
     <T> void read(long signer, Query<T> query, long minPosition, int node, Consumer<Answer<Reading<T>>> answered) {
-        await(client(node).read(query, minPosition), node, answer -> {
+        await(
+                client(node).read(query, minPosition),
+                node,
+                answer -> {
                     Reading<T> reading = answer.value();
                     history.read(node, minPosition, reading.position());
                     saw(signer, reading.position(), reading.block());
@@ -85,14 +96,17 @@ final class Recorder {
                         history.wrongAnswer(node, query + " is absent at position " + reading.position());
                     }
                     answered.accept(answer);
-                }, failure -> {
-                    if (failure instanceof StaleAnswerException stale && stage.faults().isHonest(node)) {
+                },
+                failure -> {
+                    if (failure instanceof StaleAnswerException stale
+                            && stage.faults().isHonest(node)) {
                         history.read(node, minPosition, stale.position());
                     }
                 });
     }
 
-    private <T> void await(CompletableFuture<T> request, int node, Consumer<Answer<T>> answered, Consumer<LedgerException> failed) {
+    private <T> void await(
+            CompletableFuture<T> request, int node, Consumer<Answer<T>> answered, Consumer<LedgerException> failed) {
         var _ = request.handle((value, failure) -> {
             double seconds = loop.seconds();
             loop.execute(() -> {
@@ -108,7 +122,9 @@ final class Recorder {
 
     private LedgerException note(LedgerException failure, int node) {
         tally.count("problem: " + failure.code().slug());
-        if (failure.code() == Problem.Code.FORGED && !(failure instanceof StaleAnswerException) && stage.faults().isHonest(node)) {
+        if (failure.code() == Problem.Code.FORGED
+                && !(failure instanceof StaleAnswerException)
+                && stage.faults().isHonest(node)) {
             history.wrongAnswer(node, failure.problem().detail());
         }
         return failure;

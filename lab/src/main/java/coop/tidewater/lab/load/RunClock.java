@@ -8,7 +8,8 @@ public record RunClock(long originNanos) {
     private static final double NANOS_PER_SECOND = 1e9;
 
     public static RunClock startingAt(Instant start) {
-        return new RunClock(System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
+        return new RunClock(
+                System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
     }
 
     public double seconds() {

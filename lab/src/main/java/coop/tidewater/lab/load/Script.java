@@ -46,7 +46,8 @@ final class Script {
     void write() {
         Workload workload = cast.workload();
         for (int phase = 0; phase < workload.phases().size(); phase++) {
-            Draws draws = new Draws(cast.population(), workload.phases().get(phase).traffic());
+            Draws draws =
+                    new Draws(cast.population(), workload.phases().get(phase).traffic());
             // Two Poisson streams are one at the sum of their rates, with a coin to say which an arrival belongs to.
             double arrivalsPerAction = 1 + draws.traffic().readsPerAction();
             double rate = workload.phases().get(phase).rate() * arrivalsPerAction;
@@ -67,7 +68,9 @@ final class Script {
         int node = draws.entryNode(intent.signer(), random);
         long number = nextNumber[intent.signer()]++;
         long bodySeed = random.nextLong();
-        emit(intent.signer(), () -> new Cue.Submit(due, sign(intent.signer(), number, operation(intent, bodySeed)), node));
+        emit(
+                intent.signer(),
+                () -> new Cue.Submit(due, sign(intent.signer(), number, operation(intent, bodySeed)), node));
         Hostile hostile = draws.traffic().hostile();
         if (random.nextDouble() < hostile.badSignature()) {
             forge(due, draws);
@@ -87,7 +90,9 @@ final class Script {
         if (oldPosts > 0 && random.nextDouble() < draws.traffic().oldReads()) {
             query = new Query.OfPost(random.nextLong(oldPosts));
         } else {
-            query = intent instanceof Intent.Post post ? new Query.OfNewestPost(post.space()) : new Query.OfAccount(intent.signer());
+            query = intent instanceof Intent.Post post
+                    ? new Query.OfNewestPost(post.space())
+                    : new Query.OfAccount(intent.signer());
         }
         emit(intent.signer(), () -> new Cue.Read(due, intent.signer(), query, node));
     }
@@ -102,7 +107,13 @@ final class Script {
             SigningKey key = cast.key(intent.signer());
             byte[] otherBytes = new Encoder().fixed64(bodySeed).toBytes();
             Action forgery = Action.create(
-                    network, intent.signer(), key.publicKey(), number, Action.NO_EXPIRY, operation(intent, bodySeed), _ -> key.sign(otherBytes));
+                    network,
+                    intent.signer(),
+                    key.publicKey(),
+                    number,
+                    Action.NO_EXPIRY,
+                    operation(intent, bodySeed),
+                    _ -> key.sign(otherBytes));
             return new Cue.Forgery(due, forgery, node);
         });
     }
@@ -112,7 +123,10 @@ final class Script {
         int payee = random.nextInt(cast.population().members());
         // A lone member's rival payee is the first treasury.
         int rivalPayee = Shuffles.other(payee, Math.max(2, cast.population().members()), random);
-        race(due, spender, () -> sign(spender, 0, new Operation.Transfer(payee, 1)),
+        race(
+                due,
+                spender,
+                () -> sign(spender, 0, new Operation.Transfer(payee, 1)),
                 () -> sign(spender, index % 2, new Operation.Transfer(rivalPayee, 1)));
     }
 
@@ -120,7 +134,10 @@ final class Script {
         int space = cast.raceSpace(index);
         int admin = cast.rivalAdmin(index, 0);
         int rival = cast.rivalAdmin(index, 1);
-        race(due, space, () -> sign(admin, 0, new Operation.SetRole(space, rival, Role.MEMBER)),
+        race(
+                due,
+                space,
+                () -> sign(admin, 0, new Operation.SetRole(space, rival, Role.MEMBER)),
                 () -> sign(rival, 0, new Operation.SetRole(space, admin, Role.MEMBER)));
     }
 
@@ -144,7 +161,8 @@ final class Script {
         return switch (intent) {
             case Intent.Transfer transfer -> new Operation.Transfer(transfer.recipient(), 1);
             case Intent.Join join -> new Operation.Join(join.space());
-            case Intent.Role role -> new Operation.SetRole(role.space(), role.member(), role.moderator() ? Role.MODERATOR : Role.MEMBER);
+            case Intent.Role role ->
+                new Operation.SetRole(role.space(), role.member(), role.moderator() ? Role.MODERATOR : Role.MEMBER);
             case Intent.Post post -> {
                 byte[] body = new byte[post.bodyBytes()];
                 new SplittableRandom(bodySeed).nextBytes(body);

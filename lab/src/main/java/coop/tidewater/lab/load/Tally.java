@@ -25,7 +25,14 @@ public record Tally(
 
     public static Tally empty(Workload workload) {
         int phases = workload.phases().size();
-        return new Tally(several(phases), new long[phases], several(workload.coops()), new Waits(), new Waits(), new Waits(), new TreeMap<>());
+        return new Tally(
+                several(phases),
+                new long[phases],
+                several(workload.coops()),
+                new Waits(),
+                new Waits(),
+                new Waits(),
+                new TreeMap<>());
     }
 
     public Waits overall() {

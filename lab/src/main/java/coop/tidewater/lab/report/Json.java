@@ -20,7 +20,12 @@ public final class Json {
     private static final class Measurement extends ValueSerializer<Double> {
         @Override
         public void serialize(Double value, JsonGenerator out, SerializationContext context) {
-            out.writeNumber(value.isInfinite() ? "1e999" : BigDecimal.valueOf(value).setScale(DECIMAL_PLACES, RoundingMode.HALF_UP).toPlainString());
+            out.writeNumber(
+                    value.isInfinite()
+                            ? "1e999"
+                            : BigDecimal.valueOf(value)
+                                    .setScale(DECIMAL_PLACES, RoundingMode.HALF_UP)
+                                    .toPlainString());
         }
     }
 

@@ -40,7 +40,10 @@ public record Report(
         }
     }
 
-    public record Phase(@JsonProperty("offered_per_s") double offeredPerSecond, @JsonProperty("receipted_per_s") double receiptedPerSecond, Percentiles waitMs) {}
+    public record Phase(
+            @JsonProperty("offered_per_s") double offeredPerSecond,
+            @JsonProperty("receipted_per_s") double receiptedPerSecond,
+            Percentiles waitMs) {}
 
     /** {@code seconds} is that of the slowest treasury, and infinite unless everyone was paid. */
     public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {}
@@ -48,7 +51,12 @@ public record Report(
     public record Spread(double median, double max) {}
 
     /** @param nodesWanted how many nodes its share came to, which is more than {@code nodes} if the count was cut */
-    public record Fault(@JsonProperty("do") String effect, List<Integer> nodes, int nodesWanted, double secondsToServe, double catchUpMb) {}
+    public record Fault(
+            @JsonProperty("do") String effect,
+            List<Integer> nodes,
+            int nodesWanted,
+            double secondsToServe,
+            double catchUpMb) {}
 
     public boolean keptEveryPromise() {
         return violations.isEmpty();

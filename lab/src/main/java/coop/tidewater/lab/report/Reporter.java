@@ -46,21 +46,33 @@ public final class Reporter {
                 waits.count() - waits.givenUp(),
                 waits.givenUp(),
                 Percentiles.of(waits),
-                IntStream.range(0, workload.phases().size()).mapToObj(this::phase).toList(),
+                IntStream.range(0, workload.phases().size())
+                        .mapToObj(this::phase)
+                        .toList(),
                 Percentiles.of(tally.healthyEntry()),
-                tally.byCoop().stream().mapToDouble(coop -> coop.millisAt(99)).max().orElse(0),
+                tally.byCoop().stream()
+                        .mapToDouble(coop -> coop.millisAt(99))
+                        .max()
+                        .orElse(0),
                 Percentiles.of(tally.reads()),
                 tally.reads().count(),
                 tally.reads().givenUp(),
-                IntStream.range(0, workload.batches().size()).mapToObj(this::batch).toList(),
+                IntStream.range(0, workload.batches().size())
+                        .mapToObj(this::batch)
+                        .toList(),
                 cost(Usage.Cost::cores),
                 cost(Usage.Cost::residentMegabytes),
                 cost(Usage.Cost::megabitsOut),
                 cost(Usage.Cost::megabitsIn),
-                IntStream.range(0, workload.faults().size()).mapToObj(this::fault).toList(),
+                IntStream.range(0, workload.faults().size())
+                        .mapToObj(this::fault)
+                        .toList(),
                 Percentiles.of(tally.lateness()),
                 tally.counts(),
-                records.stream().mapToLong(record -> record.order().position()).max().orElse(0),
+                records.stream()
+                        .mapToLong(record -> record.order().position())
+                        .max()
+                        .orElse(0),
                 promises(violations),
                 violations);
     }
@@ -68,34 +80,51 @@ public final class Reporter {
     private Report.Phase phase(int phase) {
         double seconds = workload.phases().get(phase).seconds();
         Waits waits = tally.byPhase().get(phase);
-        return new Report.Phase(waits.count() / seconds, tally.receiptsByPhase()[phase] / seconds, Percentiles.of(waits));
+        return new Report.Phase(
+                waits.count() / seconds, tally.receiptsByPhase()[phase] / seconds, Percentiles.of(waits));
     }
 
     private Report.Batch batch(int batch) {
-        List<Payout> payouts = records.stream().flatMap(record -> record.payouts().stream()).filter(payout -> payout.batch() == batch).toList();
-        Spread seconds = spread(payouts.stream().mapToDouble(payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
-        return new Report.Batch(seconds.max(), seconds.median(), payouts.stream().mapToLong(Payout::payees).sum(), payouts.stream().mapToLong(Payout::paid).sum());
+        List<Payout> payouts = records.stream()
+                .flatMap(record -> record.payouts().stream())
+                .filter(payout -> payout.batch() == batch)
+                .toList();
+        Spread seconds = spread(payouts.stream()
+                .mapToDouble(payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
+        return new Report.Batch(
+                seconds.max(),
+                seconds.median(),
+                payouts.stream().mapToLong(Payout::payees).sum(),
+                payouts.stream().mapToLong(Payout::paid).sum());
     }
 
     private Report.Fault fault(int fault) {
         FaultPlan.Strike strike = faults.strikes().get(fault);
-        List<Recovery> recoveries = records.stream().flatMap(record -> record.recoveries().stream()).filter(recovery -> recovery.fault() == fault).toList();
+        List<Recovery> recoveries = records.stream()
+                .flatMap(record -> record.recoveries().stream())
+                .filter(recovery -> recovery.fault() == fault)
+                .toList();
         return new Report.Fault(
                 strike.fault().name(),
                 strike.nodes(),
                 strike.wanted(),
-                spread(recoveries.stream().mapToDouble(Recovery::secondsToServe)).max(),
-                spread(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes)).max());
+                spread(recoveries.stream().mapToDouble(Recovery::secondsToServe))
+                        .max(),
+                spread(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes))
+                        .max());
     }
 
     private Spread cost(ToDoubleFunction<Usage.Cost> measure) {
-        return spread(records.stream().flatMap(record -> record.costs().stream()).mapToDouble(measure));
+        return spread(
+                records.stream().flatMap(record -> record.costs().stream()).mapToDouble(measure));
     }
 
     private static Spread spread(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
         int count = sorted.length;
-        return count == 0 ? new Spread(0, 0) : new Spread((sorted[(count - 1) / 2] + sorted[count / 2]) / 2, sorted[count - 1]);
+        return count == 0
+                ? new Spread(0, 0)
+                : new Spread((sorted[(count - 1) / 2] + sorted[count / 2]) / 2, sorted[count - 1]);
     }
 
     /** Each share's own, and those that only show when the shares are put together. */
@@ -110,11 +139,20 @@ public final class Reporter {
                 }
             });
         }
-        // Every share followed the order at least this far, so each action up to there was seen by the share that sent it.
-        long followed = records.stream().mapToLong(record -> record.order().position()).min().orElse(0);
-        long recognised = records.stream().mapToLong(record -> record.order().recognised()).sum();
+        // Every share followed the order at least this far, so each action up to there was seen by the share that sent
+        // it.
+        long followed = records.stream()
+                .mapToLong(record -> record.order().position())
+                .min()
+                .orElse(0);
+        long recognised = records.stream()
+                .mapToLong(record -> record.order().recognised())
+                .sum();
         if (recognised < followed) {
-            findings.add(Promise.P3, "%d positions hold an action that no client sent, or one that came before".formatted(followed - recognised));
+            findings.add(
+                    Promise.P3,
+                    "%d positions hold an action that no client sent, or one that came before"
+                            .formatted(followed - recognised));
         }
         return findings.violations();
     }

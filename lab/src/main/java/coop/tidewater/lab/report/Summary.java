@@ -27,7 +27,12 @@ public final class Summary {
     private void addLoad(Report report) {
         for (int index = 0; index < report.phases().size(); index++) {
             Report.Phase phase = report.phases().get(index);
-            row("phase " + (index + 1), "%,.0f/s offered, %,.0f/s receipted; %s", phase.offeredPerSecond(), phase.receiptedPerSecond(), text(phase.waitMs()));
+            row(
+                    "phase " + (index + 1),
+                    "%,.0f/s offered, %,.0f/s receipted; %s",
+                    phase.offeredPerSecond(),
+                    phase.receiptedPerSecond(),
+                    text(phase.waitMs()));
         }
         row("all actions", "%s; worst co-op's p99 %.0f ms", text(report.waitMs()), report.worstCoopP99Ms());
         row("healthy entry", "%s", text(report.healthyEntryWaitMs()));
@@ -42,10 +47,20 @@ public final class Summary {
     private void addNodes(Report report) {
         row("node cores", "%s", text(report.nodeCores(), "%.2f"));
         row("node memory", "%s", text(report.nodeRssMb(), "%.0f MB"));
-        row("node traffic", "out: %s; in: %s", text(report.nodeMbitOut(), "%.1f Mbit/s"), text(report.nodeMbitIn(), "%.1f Mbit/s"));
+        row(
+                "node traffic",
+                "out: %s; in: %s",
+                text(report.nodeMbitOut(), "%.1f Mbit/s"),
+                text(report.nodeMbitIn(), "%.1f Mbit/s"));
         for (Report.Fault fault : report.faults()) {
             String cut = fault.nodes().size() < fault.nodesWanted() ? " (cut from " + fault.nodesWanted() + ")" : "";
-            row(fault.effect(), "nodes %s%s served %.1f s after it ended, having fetched %.1f MB", fault.nodes(), cut, fault.secondsToServe(), fault.catchUpMb());
+            row(
+                    fault.effect(),
+                    "nodes %s%s served %.1f s after it ended, having fetched %.1f MB",
+                    fault.nodes(),
+                    cut,
+                    fault.secondsToServe(),
+                    fault.catchUpMb());
         }
     }
 
@@ -54,10 +69,16 @@ public final class Summary {
             line("%s was broken %,d times:", violation.promise().label(), violation.count());
             violation.examples().forEach(example -> line("  %s", example));
         }
-        List<String> broken = report.violations().stream().map(violation -> violation.promise().label()).toList();
+        List<String> broken = report.violations().stream()
+                .map(violation -> violation.promise().label())
+                .toList();
         line(
                 "%,d of %,d receipted, %,d given up; p50 %.1f ms, p99 %.1f ms; %s",
-                report.receipted(), report.offered(), report.givenUp(), report.waitMs().p50(), report.waitMs().p99(),
+                report.receipted(),
+                report.offered(),
+                report.givenUp(),
+                report.waitMs().p50(),
+                report.waitMs().p99(),
                 broken.isEmpty() ? "every promise kept" : "BROKEN: " + String.join(", ", broken));
     }
 

@@ -9,12 +9,18 @@ public record Usage(List<Sample> samples) {
     private static final double BYTES_PER_MEGABIT = BYTES_PER_MEGABYTE / Byte.SIZE;
 
     /** The bytes are those exchanged with other nodes. */
-    public record Sample(double seconds, double cpuSeconds, double residentBytes, double sentBytes, double receivedBytes) {
+    public record Sample(
+            double seconds, double cpuSeconds, double residentBytes, double sentBytes, double receivedBytes) {
         public static final Sample NONE = new Sample(0, 0, 0, 0, 0);
 
         /** With the totals of the node's earlier processes added. */
         public Sample after(Sample earlier) {
-            return new Sample(seconds, cpuSeconds + earlier.cpuSeconds, residentBytes, sentBytes + earlier.sentBytes, receivedBytes + earlier.receivedBytes);
+            return new Sample(
+                    seconds,
+                    cpuSeconds + earlier.cpuSeconds,
+                    residentBytes,
+                    sentBytes + earlier.sentBytes,
+                    receivedBytes + earlier.receivedBytes);
         }
     }
 
@@ -31,11 +37,17 @@ public record Usage(List<Sample> samples) {
 
     /** From the last sample before one time to the first after the other, so never too little. */
     public double megabytesReceived(double fromSeconds, double toSeconds) {
-        return samples.isEmpty() ? 0 : (firstAfter(toSeconds).receivedBytes() - lastBefore(fromSeconds).receivedBytes()) / BYTES_PER_MEGABYTE;
+        return samples.isEmpty()
+                ? 0
+                : (firstAfter(toSeconds).receivedBytes()
+                                - lastBefore(fromSeconds).receivedBytes())
+                        / BYTES_PER_MEGABYTE;
     }
 
     private double rate(ToDoubleFunction<Sample> total, double fromSeconds, double toSeconds) {
-        return samples.isEmpty() ? 0 : (interpolate(total, toSeconds) - interpolate(total, fromSeconds)) / (toSeconds - fromSeconds);
+        return samples.isEmpty()
+                ? 0
+                : (interpolate(total, toSeconds) - interpolate(total, fromSeconds)) / (toSeconds - fromSeconds);
     }
 
     private double interpolate(ToDoubleFunction<Sample> total, double seconds) {
@@ -47,10 +59,16 @@ public record Usage(List<Sample> samples) {
     }
 
     private Sample lastBefore(double seconds) {
-        return samples.reversed().stream().filter(sample -> sample.seconds() <= seconds).findFirst().orElse(samples.getFirst());
+        return samples.reversed().stream()
+                .filter(sample -> sample.seconds() <= seconds)
+                .findFirst()
+                .orElse(samples.getFirst());
     }
 
     private Sample firstAfter(double seconds) {
-        return samples.stream().filter(sample -> sample.seconds() >= seconds).findFirst().orElse(samples.getLast());
+        return samples.stream()
+                .filter(sample -> sample.seconds() >= seconds)
+                .findFirst()
+                .orElse(samples.getLast());
     }
 }
