@@ -86,10 +86,12 @@ public final class Node implements AutoCloseable {
         keep(threads);
 
         var registry = new PrometheusRegistry();
-        Executor checkers =
-                threads.pool("signatures", Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+        int cores = Runtime.getRuntime().availableProcessors();
+        Executor checkers = threads.pool("signatures", Math.max(1, cores - 1));
+        // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
+        Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
-        ApiServer api = keep(ApiServer.start(config.api().resolve(), ledger, host, checkers, registry));
+        ApiServer api = keep(ApiServer.start(config.api().resolve(), ledger, host, intake, registry));
 
         var log = new LogWriter(
                 recovery.log(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.api.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,6 +117,23 @@ class NetworkTest {
         for (int id : ALL) {
             assertThat(network.metricsOf(id)).contains("{what=\"forkers_found\"} 0", "commons_epoch 0");
         }
+    }
+
+    @Test
+    @Tag("long")
+    void aNodeWhoseDiskFailsHaltsAndSaysWhyWhileTheRestGoOn() throws Exception {
+        network.kill(3);
+        // The node cannot delete this marker, as it must before anyone sees its next event.
+        Files.createDirectories(network.node(3).data().resolve("restored/in-the-way"));
+        network.start(3);
+        while (!network.outputOf(3).contains("HALTED: cannot write")) {
+            Thread.sleep(100);
+        }
+
+        NodeStatus status = network.insist(3, NodeClient::status).join().node();
+        assertThat(status.phase()).isEqualTo(NodeStatus.Phase.HALTED);
+        assertThat(status.reason()).contains("cannot write", "restored");
+        payer.awaitReceiptsFrom(0, 1, 2);
     }
 
     private void awaitSigning(int id) throws InterruptedException {

@@ -34,6 +34,11 @@ public record NodeFolder(Path path) {
         return path.resolve("node.log");
     }
 
+    /** Native libraries are unpacked here, since a process that is killed cannot clear them away. */
+    private Path scratch() {
+        return path.resolve("tmp");
+    }
+
     /** Writes the configuration afresh. {@code extra} adds any other settings of {@link NodeConfig}, by name. */
     public void configure(
             int id, Path genesisFile, Path foundingState, Address api, Address listen, Map<String, String> extra)
@@ -47,7 +52,7 @@ public record NodeFolder(Path path) {
         settings.put("api", api);
         settings.put("listen", listen);
         settings.putAll(new TreeMap<>(extra));
-        Files.createDirectories(path);
+        Files.createDirectories(scratch());
         Files.write(
                 configFile(),
                 settings.entrySet().stream()
@@ -72,6 +77,7 @@ public record NodeFolder(Path path) {
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Djava.io.tmpdir=" + scratch(),
                 "-Dcommons.parent=" + ProcessHandle.current().pid(),
                 "-cp",
                 System.getProperty("java.class.path"),
