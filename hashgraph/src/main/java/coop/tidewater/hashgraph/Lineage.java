@@ -1,6 +1,7 @@
 package coop.tidewater.hashgraph;
 
 import coop.tidewater.protocol.event.Event;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Works out what an event endorses and strongly sees, from its parents: the paper's {@code divideRounds}. */
@@ -8,7 +9,7 @@ final class Lineage {
     private final int rosterSize;
     private final int creator;
     private final long round;
-    private final List<View> parents;
+    private final List<View> parents = new ArrayList<>();
     private final Newest newest;
 
     /** Of the parents, in their order, only those of {@code round} and the round before are given: no other matters. */
@@ -16,8 +17,14 @@ final class Lineage {
         this.rosterSize = rosterSize;
         this.creator = creator;
         this.round = round;
-        this.parents = parents;
-        this.newest = new Newest(round, parents, rosterSize);
+        this.newest = new Newest(rosterSize);
+        for (View parent : parents) {
+            // An ancestor of an earlier parent adds nothing, and loses every tie. Most parents of a wide event are.
+            if (!newest.includes(parent.outlook())) {
+                newest.takeHigher(parent.newest(), parent.round() == round);
+                this.parents.add(parent);
+            }
+        }
     }
 
     /**
@@ -61,8 +68,8 @@ final class Lineage {
             endorsed.add(creator, forkNumber);
             endorsed.fillFrom(own.endorsed());
         }
-        var outlook = new Outlook(round, new Sight(endorsed, own.stronglySeen()), previous);
-        newest.setOwn(event.slot(), outlook);
+        var outlook = new Outlook(event.slot(), new Sight(endorsed, own.stronglySeen()), previous);
+        newest.enterOwn(outlook);
         return new View(outlook, newest, generation(), forkNumber);
     }
 

@@ -22,40 +22,31 @@ final class Newest {
     private final @Nullable Outlook[] outlooks;
     private long[] bits;
 
-    /** Takes, for each creator, the highest slot that any parent has for it. A tie goes to the earlier parent. */
-    Newest(long round, List<View> parents, int rosterSize) {
+    Newest(int rosterSize) {
         wordsPerRow = Math.ceilDiv(rosterSize, Long.SIZE);
         outlooks = new Outlook[rosterSize];
         bits = new long[FIRST_DIGIT * wordsPerRow];
-        long[][] theirs = new long[parents.size()][];
-        int rows = FIRST_DIGIT;
-        for (int i = 0; i < theirs.length; i++) {
-            Newest newest = parents.get(i).newest();
-            theirs[i] = parents.get(i).round() == round ? newest.bits : newest.bitsOneRoundOn();
-            rows = theirs[i].length > rows * wordsPerRow ? theirs[i].length / wordsPerRow : rows;
-        }
-        long[] leading = new long[theirs.length];
-        for (int word = 0; word < wordsPerRow; word++) {
-            Arrays.fill(leading, -1);
-            long untaken = eliminate(theirs, PRESENT, word, leading, -1);
-            eliminate(theirs, LATER_ROUND, word, leading, untaken);
-            for (int row = rows - 1; row >= FIRST_DIGIT; row--) {
-                eliminate(theirs, row, word, leading, untaken);
-            }
-            for (int i = 0; untaken != 0; untaken &= ~leading[i++]) {
-                take(parents.get(i), word, leading[i] & untaken);
-            }
-        }
     }
 
-    /** The event itself stands for its own creator. */
-    void setOwn(Slot slot, Outlook outlook) {
+    /** If true, the event is an ancestor of one already merged. False proves nothing. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean includes(Outlook event) {
+        return outlooks[event.slot().creator()] == event;
+    }
+
+    /** Enters the event itself, unless it is a liar's and descends from a slot of its own that is as high. */
+    void enterOwn(Outlook own) {
+        Slot slot = own.slot();
+        Outlook held = outlooks[slot.creator()];
+        if (held != null && held.slot().compareTo(slot) >= 0) {
+            return;
+        }
         long creatorBit = 1L << slot.creator();
         int rows = slot.index() << FIRST_DIGIT | 1 << LATER_ROUND | 1 << PRESENT;
         for (int at = slot.creator() / Long.SIZE; at < bits.length || rows != 0; at += wordsPerRow, rows >>= 1) {
             replace(at, creatorBit, (rows & 1) == 1 ? creatorBit : 0);
         }
-        outlooks[slot.creator()] = outlook;
+        outlooks[slot.creator()] = own;
     }
 
     /** What the newest events of all creators but one endorse among the witnesses of a round. */
@@ -70,41 +61,43 @@ final class Newest {
         return endorsements;
     }
 
-    /**
-     * Settles one row of the highest slots, the more significant rows being settled. Where a leading parent has a 1, so
-     * has the result, and those with a 0 stop leading.
-     */
-    private long eliminate(long[][] theirs, int row, int word, long[] leading, long creators) {
-        int at = row * wordsPerRow + word;
-        long ones = 0;
-        for (int i = 0; i < theirs.length; i++) {
-            ones |= leading[i] & wordAt(theirs[i], at);
-        }
-        for (int i = 0; ones != 0 && i < theirs.length; i++) {
-            leading[i] &= wordAt(theirs[i], at) | ~ones;
-        }
-        replace(at, creators, ones);
-        return ones;
-    }
-
-    private void take(View parent, int word, long creators) {
-        for (; creators != 0; creators &= creators - 1) {
-            int creator = word * Long.SIZE + Long.numberOfTrailingZeros(creators);
-            outlooks[creator] = parent.newest().outlooks[creator];
-        }
-    }
-
-    /** For a child in the next round: the later round becomes the earlier, and the earlier is too old. */
-    private long[] bitsOneRoundOn() {
-        long[] aged = bits.clone();
+    /** Takes a parent's entries where their slots are higher, so that a tie goes to the earlier parent. */
+    void takeHigher(Newest parent, boolean sameRound) {
+        int length = Math.max(bits.length, parent.bits.length);
         for (int word = 0; word < wordsPerRow; word++) {
-            aged[PRESENT * wordsPerRow + word] = bits[LATER_ROUND * wordsPerRow + word];
-            aged[LATER_ROUND * wordsPerRow + word] = 0;
+            int presentAt = PRESENT * wordsPerRow + word;
+            int laterAt = LATER_ROUND * wordsPerRow + word;
+            int digitsAt = FIRST_DIGIT * wordsPerRow + word;
+            // For a parent of the round before, its later round is our earlier one, and its earlier one is too old.
+            long present = parent.bits[sameRound ? presentAt : laterAt];
+            long later = sameRound ? parent.bits[laterAt] : 0;
+
+            long higher = 0;
+            for (int at = digitsAt; at < length; at += wordsPerRow) {
+                higher = exceeds(parent.wordAt(at), wordAt(at), higher);
+            }
+            higher = present & exceeds(present, bits[presentAt], exceeds(later, bits[laterAt], higher));
+            if (higher == 0) {
+                continue;
+            }
+            replace(presentAt, higher, present);
+            replace(laterAt, higher, later);
+            for (int at = digitsAt; at < length; at += wordsPerRow) {
+                replace(at, higher, parent.wordAt(at));
+            }
+            for (; higher != 0; higher &= higher - 1) {
+                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(higher);
+                outlooks[creator] = parent.outlooks[creator];
+            }
         }
-        return aged;
     }
 
-    private static long wordAt(long[] bits, int at) {
+    /** Where one number is above another, given one digit of each and the answer for all their lower digits. */
+    private static long exceeds(long digit, long otherDigit, long belowThem) {
+        return (digit & ~otherDigit) | (~(digit ^ otherDigit) & belowThem);
+    }
+
+    private long wordAt(int at) {
         return at < bits.length ? bits[at] : 0;
     }
 

@@ -1,15 +1,17 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.protocol.event.Slot;
+
 /**
  * An event's sight of its own round and of the one before: all that its descendants ever ask of it. It refers to no
  * other event, so keeping it keeps no history alive.
  */
-record Outlook(long round, Sight own, Sight previous) {
+record Outlook(Slot slot, Sight own, Sight previous) {
     boolean covers(long witnessRound) {
-        return witnessRound == round || witnessRound == round - 1;
+        return witnessRound == slot.round() || witnessRound == slot.round() - 1;
     }
 
     Sight of(long witnessRound) {
-        return witnessRound == round ? own : previous;
+        return witnessRound == slot.round() ? own : previous;
     }
 }

@@ -8,6 +8,6 @@ package coop.tidewater.hashgraph;
  */
 record View(Outlook outlook, Newest newest, int generation, int forkNumber) {
     long round() {
-        return outlook.round();
+        return outlook.slot().round();
     }
 }

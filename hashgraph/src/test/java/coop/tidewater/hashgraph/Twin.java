@@ -199,7 +199,8 @@ final class Twin {
             parentsOf(x).forEach(parent -> seen.addAll(stronglySeen(parent, round)));
             var endorsers = new HashMap<Event, Integer>();
             for (Event newest : newest(x).values()) {
-                Map<Integer, Event> endorsed = newest.equals(x) ? inherited(x, round) : endorsed(newest, round);
+                boolean own = newest.creator() == x.creator();
+                Map<Integer, Event> endorsed = own ? inherited(x, round) : endorsed(newest, round);
                 endorsed.values().forEach(witness -> endorsers.merge(witness, 1, Integer::sum));
             }
             endorsers.keySet().stream()
@@ -212,12 +213,12 @@ final class Twin {
     private Map<Integer, Event> newest(Event x) {
         return once(List.of("newest", x), () -> {
             var newest = new HashMap<Integer, Event>();
-            for (Event parent : parentsOf(x)) {
-                for (Event y : newest(parent).values()) {
-                    newest.merge(y.creator(), y, (held, _) -> y.slot().compareTo(held.slot()) > 0 ? y : held);
-                }
+            var ancestors = new ArrayList<Event>();
+            parentsOf(x).forEach(parent -> ancestors.addAll(newest(parent).values()));
+            ancestors.add(x);
+            for (Event y : ancestors) {
+                newest.merge(y.creator(), y, (held, _) -> y.slot().compareTo(held.slot()) > 0 ? y : held);
             }
-            newest.put(x.creator(), x);
             return newest;
         });
     }
