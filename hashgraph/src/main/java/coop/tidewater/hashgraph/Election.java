@@ -26,6 +26,8 @@ final class Election {
      */
     private final Ballots entered = new Ballots();
 
+    private int coinFlips;
+
     private record Candidate(Vertex witness, int creator, int forkNumber, Ballots yes) {}
 
     /** A witness votes by its sight of the round before its own. */
@@ -86,6 +88,10 @@ final class Election {
         }
     }
 
+    int coinFlips() {
+        return coinFlips;
+    }
+
     boolean isDecided() {
         return undecided.isEmpty();
     }
@@ -121,6 +127,7 @@ final class Election {
         }
         Tally tally = tally(voter, distance, candidate);
         if (isCoinRound(distance) && !tally.reaches(supermajority)) {
+            coinFlips++;
             return coin(voter.event());
         }
         return tally.majority();

@@ -22,6 +22,8 @@ public final class Hashgraph {
     private long certifiedRound = -1;
     private long electionRound;
     private @Nullable Election election;
+    private long coinFlips;
+    private long staleEvents;
 
     public Hashgraph(int rosterSize, Rules rules) {
         this(rosterSize, rules, Memo.NONE);
@@ -145,6 +147,16 @@ public final class Hashgraph {
         return rounds.eventCount();
     }
 
+    /** How many votes a coin has cast in the rounds ordered here. */
+    public long coinFlips() {
+        return coinFlips;
+    }
+
+    /** How many held events the cut has passed unordered. */
+    public long staleEvents() {
+        return staleEvents;
+    }
+
     /** The event that was first admitted in a slot. */
     public @Nullable Event first(long packedSlot) {
         Round round = rounds.find(Slot.roundOf(packedSlot));
@@ -250,6 +262,10 @@ public final class Hashgraph {
                     new Ordering(rounds, electionRound, cut, election.judges(), rules.judges()).apply(supermajority);
             if (electionRound > certifiedRound) {
                 ordered.add(round);
+                coinFlips += election.coinFlips();
+                staleEvents += electionRound >= rules.depth()
+                        ? rounds.get(cut).unordered.size()
+                        : 0;
             }
             election = null;
             electionRound++;

@@ -2,18 +2,25 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
+import coop.tidewater.lab.sim.store.RealBooks;
+import coop.tidewater.lab.sim.store.RealLogbook;
 import coop.tidewater.lab.sim.store.StandInHistory;
 import coop.tidewater.lab.sim.store.StandInLogbook;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Role;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A founded network: its genesis, and a way to give each node its disk. */
-record Foundation(Genesis genesis, Supplier<Books> books, Function<RandomGenerator, Logbook> logbooks) {
+record Foundation(
+        Genesis genesis, Function<RandomGenerator, Books> books, Function<RandomGenerator, Logbook> logbooks) {
     /** Few, so that some transfers fail for want of funds, and the order matters. */
     static final long CREDITS_EACH = 3;
 
@@ -24,8 +31,33 @@ record Foundation(Genesis genesis, Supplier<Books> books, Function<RandomGenerat
         var roster = new Roster(
                 0,
                 IntStream.range(0, plan.nodes()).mapToObj(CheapNotary::seatOf).toList());
+        return plan.isRealistic() ? real(plan.population(), roster) : standIn(roster);
+    }
+
+    private static Foundation standIn(Roster roster) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, Genesis.Discipline.STANDARD, Hash.ZERO);
-        return new Foundation(
-                genesis, new StandInHistory(genesis, CheapNotary::verifies)::newBooks, _ -> new StandInLogbook());
+        var history = new StandInHistory(genesis, CheapNotary::verifies);
+        return new Foundation(genesis, _ -> history.newBooks(), _ -> new StandInLogbook());
+    }
+
+    private static Foundation real(Population population, Roster roster) {
+        var store = new MemoryStore();
+        try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
+            for (int person = 0; person < population.people(); person++) {
+                founding.addAccount(Account.member(CheapNotary.keyOf(person), population.coopOf(person), CREDITS_EACH));
+            }
+            for (int space = 0; space < population.workload().spaces(); space++) {
+                founding.addSpace("space " + space, true);
+                founding.grant(population.adminOf(space), space, Role.ADMIN);
+                for (int other = 0; other < population.othersIn(space); other++) {
+                    founding.grant(population.otherIn(space, other), space, Role.MEMBER);
+                }
+            }
+            Genesis genesis = founding.finish(NAME, roster, Genesis.Discipline.STANDARD);
+            return new Foundation(
+                    genesis,
+                    random -> new RealBooks(genesis, store.copy(), CheapNotary::verifies, random),
+                    random -> new RealLogbook(genesis.hash(), random));
+        }
     }
 }

@@ -58,8 +58,8 @@ final class Machine implements Clock {
             process = null;
         }
         if (losesPower) {
-            logbook.losePower();
-            books.losePower();
+            pastCounts.add("power_losses_with_unsynced_events", logbook.losePower() ? 1 : 0);
+            pastCounts.add("power_losses_with_unsynced_blocks", books.losePower() ? 1 : 0);
         }
     }
 

@@ -6,8 +6,10 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.core.Pace;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * All that decides one run.
@@ -48,6 +50,20 @@ record Plan(
 
     long loadEndMicros() {
         return phaseMicros(workload().phases().size());
+    }
+
+    @Override
+    public String toString() {
+        return "seed %d: %d nodes, %s, %s, %s, %s%n"
+                        .formatted(seed, nodes(), rules, pace.apply(nodes()), costs, topology.access())
+                + spells.stream()
+                        .sorted(Comparator.comparingLong(Spell::fromMicros))
+                        .map(spell -> "  %.3f s to %.3f s: %s"
+                                .formatted(
+                                        Micros.toSeconds(spell.fromMicros()),
+                                        Micros.toSeconds(spell.untilMicros()),
+                                        spell.trouble()))
+                        .collect(Collectors.joining("\n"));
     }
 
     boolean isUnderFault(int node, long micros) {

@@ -11,8 +11,12 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SimCommand implements Callable<Integer> {
     private static final int MIN_NODES = 4;
     private static final int SCENARIO_NODES = 300;
+    private static final int RANDOM_SEEDS = 100;
 
     private static final String LINKS =
             "Links queue and serialise at each end, counting 4 bytes of framing, TLS records,"
@@ -128,7 +133,17 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private ObjectNode runRandomSeeds() {
-        throw usage("name a --scenario");
+        require(tuning.isStandard() && peakSeconds == Scenario.STANDARD_PEAK_SECONDS, "tuning needs a --scenario");
+        OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            seedRange(RANDOM_SEEDS)
+                    .mapToObj(seed -> CompletableFuture.runAsync(() -> run(RandomPlan.of(seed, size), 1), pool))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        ObjectNode report = Json.object().put("nodes", nodes).put("model", REALISTIC + LINKS);
+        report.putObject("options").put("first_seed", firstSeed);
+        return report.setAll(summary.toJson());
     }
 
     private LongStream seedRange(int defaultCount) {
@@ -137,6 +152,9 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Result run(Plan plan, int runThreads) {
+        if (isVerbose) {
+            say(plan.toString());
+        }
         Result result = isVerbose
                 ? Simulation.run(plan, runThreads, second -> say(second.toString()))
                 : Simulation.run(plan, runThreads);

@@ -47,7 +47,7 @@ final class World {
                     scheduler.newAgenda(),
                     random.split(),
                     logbook,
-                    foundation.books().get()));
+                    foundation.books().apply(random.split())));
         }
     }
 

@@ -50,6 +50,8 @@ final class Epoch implements Intake.Listener {
     private long certifiedRound = -1;
     private long advancedRound = -1;
     private long advancedMillis;
+    private long coinFlips;
+    private long staleEvents;
 
     Epoch(
             Context context,
@@ -223,6 +225,10 @@ final class Epoch implements Intake.Listener {
     }
 
     private void handOverOrdered() {
+        context.tally().add(Mark.COIN_FLIPS, graph.coinFlips() - coinFlips);
+        context.tally().add(Mark.EVENTS_STALE, graph.staleEvents() - staleEvents);
+        coinFlips = graph.coinFlips();
+        staleEvents = graph.staleEvents();
         for (OrderedRound round : graph.takeOrdered()) {
             chain.ordered(round);
             for (Event event : round.events()) {

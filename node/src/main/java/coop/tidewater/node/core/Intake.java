@@ -239,7 +239,9 @@ final class Intake {
                 dropped++) {
             graph.eventsOf(dropped).forEach(event -> pruned.put(event.ref().packedSlot(), event.ref()));
         }
+        int held = graph.size();
         graph.certifiedThrough(round);
+        context.tally().add(Mark.EVENTS_PRUNED, held - graph.size());
         for (Orphan orphan : low) {
             if (orphan.round() < floor) {
                 pruned.putIfAbsent(orphan.sketch.ref().packedSlot(), orphan.sketch.ref());

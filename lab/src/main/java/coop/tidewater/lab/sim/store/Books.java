@@ -18,7 +18,8 @@ public interface Books {
     /** Returns to the newest certified block on the disk. */
     Head open();
 
-    void losePower();
+    /** True if anything was unsynced. */
+    boolean losePower();
 
     /** Empty if the round's epoch has ended. */
     Optional<Head> apply(Roster roster, OrderedRound round);

@@ -14,7 +14,8 @@ public interface Logbook {
     /** The process dies somewhere in the middle of a {@link #write}. */
     void interrupt(List<Entry> entries);
 
-    void losePower();
+    /** True if anything was unsynced. */
+    boolean losePower();
 
     /** Allows the events of earlier epochs, and those below this round, to be forgotten. */
     void trim(long epoch, long round);

@@ -107,7 +107,9 @@ public final class StandInHistory {
         }
 
         @Override
-        public void losePower() {}
+        public boolean losePower() {
+            return false;
+        }
 
         @Override
         public Optional<Head> apply(Roster roster, OrderedRound round) {

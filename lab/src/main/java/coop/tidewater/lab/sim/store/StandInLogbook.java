@@ -31,7 +31,9 @@ public final class StandInLogbook implements Logbook {
     public void interrupt(List<Entry> entries) {}
 
     @Override
-    public void losePower() {}
+    public boolean losePower() {
+        return false;
+    }
 
     @Override
     public void trim(long epoch, long round) {

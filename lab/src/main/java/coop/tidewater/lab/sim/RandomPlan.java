@@ -1,0 +1,115 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.Judges;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.sim.net.Topology;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.node.core.Pace;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+
+/** The run that a seed stands for. Its rules are often far tighter than a real network's, so that rare paths run. */
+final class RandomPlan {
+    private static final String WORKLOAD = """
+            {"name": "random", "seed": %d, "members": 40, "spaces": 4, "coops": %d, "coop_skew": 0.9, "state_gb": 0,
+             "mix": {"transfer": 0.5, "from_treasury": 0.1, "to_treasury": 0.1, "post": 0.2, "join": 0.05, "role": 0.05},
+             "zipf": {"senders": 0.8, "recipients": 1.0, "spaces": 1.1, "entry_nodes": 0.7}, "senders": 40,
+             "post_bytes": {"median": 120, "p99": %d}, "home_share": 0.8,
+             "reads_per_action": 0, "old_reads": 0, "confirm": 0.2,
+             "retry": {"after": %d, "fanout": %d, "give_up": 3600},
+             "hostile": {"resubmit": 0.1, "replay": 0.05, "double_spend": 0.05},
+             "phases": [{"seconds": %d, "rate": %d}], "batches": [], "faults": []}
+            """;
+
+    private final Dice dice;
+    private final int nodes;
+
+    private RandomPlan(long seed, OptionalInt size) {
+        dice = new Dice(new SplittableRandom(seed).split());
+        int drawn = dice.chance(0.8)
+                ? dice.oneOf(4, 4, 4, 5, 6, 7, 7)
+                : dice.chance(0.85) ? dice.from(8, 13) : dice.from(14, 31);
+        nodes = size.orElse(drawn);
+    }
+
+    static Plan of(long seed, OptionalInt size) {
+        return new RandomPlan(seed, size).draw(seed);
+    }
+
+    private Plan draw(long seed) {
+        // A few runs outlast the longest of a node's own timeouts.
+        int seconds = nodes <= 7 && dice.chance(0.03) ? dice.from(35, 60) : dice.from(4, 14);
+        Workload workload = Workload.parse(String.format(
+                Locale.ROOT,
+                WORKLOAD,
+                seed,
+                nodes,
+                dice.oneOf(1_000, 16_000),
+                dice.oneOf(1, 2, 4),
+                dice.from(1, 4),
+                seconds,
+                Math.round(dice.scale(1, 100))));
+        Pace pace = pace();
+        Topology topology = topology();
+        long startMicros = Micros.ofMillis(dice.from(0, 3_000));
+        return new Plan(
+                seed,
+                new Population(workload, nodes),
+                rules(),
+                _ -> pace,
+                topology,
+                new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500)),
+                true,
+                startMicros,
+                new RandomTroubles(dice, nodes, topology, startMicros + Micros.ofSeconds(seconds)).draw(),
+                0,
+                dice.chance(0.2) ? 0.5 : 0);
+    }
+
+    private Rules rules() {
+        return new Rules(
+                dice.oneOf(2, 3, 4, 6, 10, 20, 50),
+                dice.oneOf(3, 3, 3, 4, 10),
+                dice.chance(0.5) ? Judges.ANY : Judges.ALL);
+    }
+
+    /** Few parents make for split votes, and a narrow uplink for parcels. */
+    private Pace pace() {
+        long uplink = dice.chance(0.3)
+                ? Math.round(nodes * dice.scale(20_000, 200_000))
+                : Pace.TARGET_UPLINK_BYTES_PER_SECOND;
+        if (dice.chance(0.1) && nodes <= 13) {
+            return Pace.paper(nodes, uplink);
+        }
+        Pace wide = Pace.wide(nodes, uplink);
+        int eventMillis = (int) (wide.eventMillis() * dice.scale(nodes <= 13 ? 1 : 2, 4));
+        return new Pace(
+                Pace.Gossip.PUSH,
+                dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents(),
+                eventMillis,
+                dice.chance(0.5) ? eventMillis : eventMillis / 2,
+                wide.heartbeatMillis(),
+                dice.oneOf(5, wide.pullDelayMillis(), 200),
+                uplink);
+    }
+
+    private Topology topology() {
+        int shortestMicros = dice.oneOf(1_000, 5_000, 10_000);
+        int longestMicros = shortestMicros * dice.oneOf(2, 4, 8);
+        var oneWayMicros = new int[nodes][nodes];
+        for (int node = 0; node < nodes; node++) {
+            for (int other = 0; other <= node; other++) {
+                oneWayMicros[node][other] = dice.from(shortestMicros, longestMicros);
+                oneWayMicros[other][node] = oneWayMicros[node][other];
+            }
+        }
+        double megabits = dice.scale(20, 1_000);
+        var access = new Conditions(0, dice.chance(0.3) ? 0 : dice.scale(0.000_5, 0.02), megabits, megabits);
+        long silenceMicros = dice.chance(0.5) ? Topology.TARGET.silenceMicros() : dice.micros(0.3, 30);
+        return new Topology((node, other) -> oneWayMicros[node][other], shortestMicros, access, silenceMicros);
+    }
+}

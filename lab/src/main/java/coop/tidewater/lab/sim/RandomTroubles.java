@@ -1,0 +1,84 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.sim.net.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Draws what goes wrong in a random run. No disk is lost and nobody lies, so any number of nodes may be hit at once. */
+final class RandomTroubles {
+    private static final int MAX_TROUBLES = 10;
+    private static final int MAX_FLAPS = 12;
+
+    private final Dice dice;
+    private final int nodes;
+    private final Topology topology;
+    private final long endMicros;
+    private final List<Plan.Spell> spells = new ArrayList<>();
+
+    RandomTroubles(Dice dice, int nodes, Topology topology, long endMicros) {
+        this.dice = dice;
+        this.nodes = nodes;
+        this.topology = topology;
+        this.endMicros = endMicros;
+    }
+
+    List<Plan.Spell> draw() {
+        for (int left = dice.from(1, MAX_TROUBLES); left > 0; left--) {
+            long fromMicros = dice.random().nextLong(1, endMicros);
+            Trouble trouble = trouble();
+            if (dice.chance(0.2)) {
+                flap(fromMicros, trouble);
+            } else {
+                add(
+                        fromMicros,
+                        dice.chance(0.3) ? dice.micros(0.01, 1) : dice.random().nextLong(endMicros / 2),
+                        trouble);
+            }
+        }
+        return spells;
+    }
+
+    private void flap(long fromMicros, Trouble trouble) {
+        long periodMicros = dice.micros(0.05, 3);
+        for (int flap = dice.from(2, MAX_FLAPS) - 1; flap >= 0; flap--) {
+            add(fromMicros + flap * periodMicros, dice.random().nextLong(periodMicros), trouble);
+        }
+    }
+
+    private void add(long fromMicros, long forMicros, Trouble trouble) {
+        if (fromMicros < endMicros) {
+            spells.add(new Plan.Spell(fromMicros, Math.min(endMicros, fromMicros + 1 + forMicros), trouble));
+        }
+    }
+
+    /** Mostly a minority, so that the rest move on without it. */
+    private Trouble trouble() {
+        List<Integer> shuffled = dice.shuffled(nodes);
+        int count = dice.from(1, dice.chance(0.75) ? (nodes - 1) / 3 : nodes - 1);
+        List<Integer> some = shuffled.subList(0, count);
+        List<Integer> rest = shuffled.subList(count, nodes);
+        return switch (dice.from(0, 11)) {
+            case 0, 1 -> new Trouble.Crash(some, false);
+            case 2 -> new Trouble.Crash(some, true);
+            case 3 -> new Trouble.Crash(dice.chance(0.6) ? shuffled : some, true);
+            case 4 -> new Trouble.Pause(some);
+            case 5 -> new Trouble.Partition(some, rest, false);
+            case 6 ->
+                dice.chance(0.5) ? new Trouble.Partition(some, rest, true) : new Trouble.Partition(rest, some, true);
+            case 7 -> new Trouble.Partition(some, rest.subList(0, dice.from(1, rest.size())), dice.chance(0.5));
+            case 8, 9 -> new Trouble.PoorLink(some, poorConditions());
+            case 10 -> new Trouble.PoorNetwork(topology.access().withLoss(dice.scale(0.01, 0.2)));
+            default -> new Trouble.WrongClock(some, dice.oneOf(-1, 1) * Math.round(dice.scale(100, 1e10)));
+        };
+    }
+
+    private Conditions poorConditions() {
+        Conditions access = topology.access();
+        return new Conditions(
+                dice.chance(0.7) ? dice.micros(0.01, 2) : 0,
+                dice.chance(0.3) ? dice.scale(0.01, 0.3) : access.loss(),
+                dice.chance(0.3) ? dice.scale(0.1, 5) : access.megabitsUp(),
+                dice.chance(0.3) ? dice.scale(0.1, 5) : access.megabitsDown());
+    }
+}
