@@ -22,7 +22,7 @@ final class CatchUp {
     private static final int MAX_UNAPPLIED_BLOCKS = 16;
 
     /** A node further behind than this answers no reads and takes no actions. */
-    private static final int MAX_CURRENT_LAG_BLOCKS = 32;
+    static final int MAX_CURRENT_LAG_BLOCKS = 32;
 
     private final Context context;
     private final Chain chain;

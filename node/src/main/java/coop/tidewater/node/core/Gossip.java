@@ -156,8 +156,9 @@ final class Gossip {
     }
 
     private void sendBeyond(int peer, long[] theirTips, long fromRound) {
-        boolean isFarBehind =
-                Arrays.stream(theirTips).allMatch(slot -> Slot.roundOf(Math.max(0, slot)) < graph.floor());
+        // Old tips alone do not show that: a peer that has followed blocks all the way still has them.
+        boolean isFarBehind = Arrays.stream(theirTips).allMatch(slot -> Slot.roundOf(Math.max(0, slot)) < graph.floor())
+                && chain.certified().height() - context.peers().get(peer).height > CatchUp.MAX_CURRENT_LAG_BLOCKS;
         for (long round = fromRound; round <= graph.highestRound() && !isFarBehind; round++) {
             for (Event event : graph.eventsOf(round)) {
                 if (event.ref().packedSlot() > theirTips[event.creator()] && !send(peer, event, false)) {
