@@ -1,6 +1,7 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.lab.bench.BenchCommand;
+import coop.tidewater.lab.bench.FleetCommand;
 import coop.tidewater.lab.sim.SimCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             BenchCommand.class,
+            FleetCommand.class,
             SimCommand.class,
             UpCommand.class,
             NodeCommand.class,

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ final class ClientMachine implements AutoCloseable {
     static final Duration LINGER = Duration.ofMillis(1);
 
     private static final int MAX_TRANSPORT_THREADS = 8;
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
     private final Plan plan;
@@ -146,7 +148,8 @@ final class ClientMachine implements AutoCloseable {
         return stage.nodes()
                 .get(node)
                 .read(new Query.OfAccount(0), 0)
-                .handle((reading, _) -> reading != null && reading.block().height() > 0);
+                .handle((reading, _) -> reading != null && reading.block().height() > 0)
+                .completeOnTimeout(false, READY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private ShareRecord.Order checkOrder(List<Outage> outages) throws InterruptedException {

@@ -1,0 +1,35 @@
+package coop.tidewater.lab.bench;
+
+import java.io.PrintWriter;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "faults",
+        description = "Prints what is to be done to which nodes, and how many seconds after the start.",
+        footer = "On separate machines that is up to you. 'fleet drive' takes it that you keep to this list.")
+final class FleetFaultsCommand implements Runnable {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private PlanOptions planOptions;
+
+    @Override
+    public void run() {
+        PrintWriter out = command.commandLine().getOut();
+        for (Timeline.Step step : Timeline.of(planOptions.plan()).steps()) {
+            String nodes = step.strike().nodes().stream().map(String::valueOf).collect(Collectors.joining(","));
+            out.println(String.join(
+                    " ",
+                    String.valueOf(step.seconds()),
+                    step.begins() ? "begin" : "end",
+                    step.strike().fault().name(),
+                    nodes));
+        }
+        out.flush();
+    }
+}

@@ -1,0 +1,144 @@
+package coop.tidewater.lab.bench;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import coop.tidewater.lab.workload.WorkloadException;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.protocol.Genesis;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description =
+                "Founds this machine's nodes, unless that is done already, and runs one of them until it is killed.",
+        footer =
+                "The same command restarts it. Its keys derive from the workload's seed: never use it for a real network.")
+final class FleetNodeCommand implements Callable<Integer> {
+    private static final String LOCK = "founding.lock";
+
+    @Mixin
+    private PlanOptions planOptions;
+
+    @Mixin
+    private Hosts hosts;
+
+    @Mixin
+    private NodeOptions nodeOptions;
+
+    @Option(names = "--index", required = true, paramLabel = "I", description = "Which node to run, from 0.")
+    private int index;
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "This machine's folder. The node's data goes in DIR/nodeI/data.")
+    private Path folder;
+
+    @Option(
+            names = "--founding-dir",
+            paramLabel = "DIR",
+            description = "Another place for the founding state, which is large and only read.")
+    private @Nullable Path foundingFolder;
+
+    @Option(names = "--found-only", description = "Prints the network's id instead of running the node.")
+    private boolean foundsOnly;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<String> command = prepare();
+        if (foundsOnly) {
+            System.out.println(Genesis.fromBytes(Files.readAllBytes(new NetworkFolder(folder).genesisFile()))
+                    .hash());
+            return 0;
+        }
+        // Founding held every member's key. The node is about to need that memory.
+        System.gc();
+        Process node = new ProcessBuilder(command).inheritIO().start();
+        Runtime.getRuntime().addShutdownHook(new Thread(node::destroyForcibly));
+        return node.waitFor();
+    }
+
+    /** Returns the node's command. */
+    private List<String> prepare() throws IOException {
+        Plan plan = planOptions.plan();
+        if (index < 0 || index >= plan.nodes()) {
+            throw new WorkloadException("--index must be from 0 to " + (plan.nodes() - 1));
+        }
+        List<Integer> here = IntStream.range(0, plan.nodes())
+                .filter(node -> hosts.areTogether(node, index))
+                .boxed()
+                .toList();
+        List<Address> peers =
+                IntStream.range(0, plan.nodes()).mapToObj(hosts::peer).toList();
+        String purpose = "nodes %s of %s at %s%n".formatted(here, plan.networkName(), peers);
+        Path marker = Files.createDirectories(folder).resolve("founded");
+        try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+                var _ = lock.lock()) {
+            if (!Files.exists(marker)) {
+                found(plan, here, peers);
+                Files.writeString(marker, purpose, CREATE, WRITE, SYNC);
+                sync(folder);
+            } else if (!Files.readString(marker).equals(purpose)) {
+                throw new WorkloadException(
+                        folder + " was founded for other nodes, or for another run: use an empty folder");
+            }
+        }
+        NetworkFolder network = new NetworkFolder(folder);
+        network.node(index)
+                .configure(
+                        index,
+                        network.genesisFile(),
+                        foundingState(),
+                        Hosts.listening(hosts.api(index)),
+                        Hosts.listening(hosts.peer(index)),
+                        nodeOptions.settings());
+        return nodeOptions.command(
+                network.node(index),
+                nodeOptions.heapMegabytes(plan, here.size()),
+                Cores.shared(here.size()).perNode());
+    }
+
+    private void found(Plan plan, List<Integer> here, List<Address> peers) throws IOException {
+        Founder founder = new Founder(plan);
+        Genesis genesis = founder.found(foundingState(), peers);
+        for (int node : here) {
+            new NetworkFolder(folder)
+                    .found(genesis, node, founder.keysOf(node), hosts.api(node), hosts.peer(node), Map.of());
+        }
+        sync(foundingState());
+        sync(folder);
+    }
+
+    private Path foundingState() {
+        return new NetworkFolder(foundingFolder == null ? folder : foundingFolder).foundingState();
+    }
+
+    /** The machine may lose power in the run. */
+    private static void sync(Path tree) throws IOException {
+        try (Stream<Path> paths = Files.walk(tree)) {
+            // Closing any channel to the lock's file would let go of the lock.
+            for (Path path : paths.filter(path -> !path.endsWith(LOCK)).toList()) {
+                try (FileChannel channel = FileChannel.open(path, READ)) {
+                    channel.force(true);
+                }
+            }
+        }
+    }
+}

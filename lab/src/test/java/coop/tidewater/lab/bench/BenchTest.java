@@ -1,0 +1,76 @@
+package coop.tidewater.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.lab.check.Outage;
+import coop.tidewater.lab.workload.Scaling;
+import coop.tidewater.lab.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalDouble;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BenchTest {
+    @Test
+    void realNodesKeepEveryPromiseThroughEveryFault(@TempDir Path folder) throws IOException {
+        Path json = folder.resolve("report.json");
+        Path scratch = folder.resolve("scratch");
+        StringWriter output = new StringWriter();
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(
+                        "src/test/resources/every-fault.json",
+                        "--nodes=4",
+                        "--node-heap-mb=256",
+                        "--dir=" + scratch,
+                        "--json=" + json);
+
+        assertThat(exitCode).as(output.toString()).isZero();
+        assertThat(output.toString().strip()).endsWith("every promise kept");
+        JsonNode report = JsonMapper.shared().readTree(Files.readString(json));
+        assertThat(report.get("offered").asLong()).isBetween(1_200L, 1_600L);
+        assertThat(report.get("given_up").asLong()).isZero();
+        assertThat(report.at("/batches/0/paid").asLong())
+                .isPositive()
+                .isEqualTo(report.at("/batches/0/payees").asLong());
+        assertThat(report.get("promises").propertyNames())
+                .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "credits_conserved");
+        assertThat(report.get("faults"))
+                .hasSize(4)
+                .allMatch(fault -> fault.get("seconds_to_serve").asDouble() > 0);
+        assertThat(report.get("counts").propertyNames())
+                .as("the rare paths ran")
+                .contains(
+                        "retries",
+                        "hostile: double spend",
+                        "hostile: role race",
+                        "hostile: resubmit",
+                        "problem: bad-signature");
+        assertThat(scratch).isEmptyDirectory();
+        assertThat(ProcessHandle.current().descendants().flatMap(process -> process.info().commandLine().stream()))
+                .noneMatch(command -> command.contains(scratch.toString()));
+    }
+
+    @Test
+    void whatIsNotSupportedIsRefusedBeforeAnythingStarts() {
+        BenchCommand command = CommandLine.populateCommand(
+                new BenchCommand(), "../workloads/peak.json", "--nodes=4", "--member-factor=0.001", "--real-nodes=1");
+        assertThatThrownBy(command::call).hasMessageContaining("--real-nodes is not supported");
+    }
+
+    @Test
+    void onlyFaultsThatLeaveNoSupermajorityAreOutages() {
+        Scaling small = new Scaling(1, 0.001, 1, OptionalDouble.empty());
+        Plan split = Plan.of(Workload.read(Path.of("../workloads/split.json")), small, 7);
+        assertThat(Timeline.of(split).outages(1, 2)).containsExactly(new Outage(91, 128), new Outage(171, 173));
+    }
+}
