@@ -1,6 +1,8 @@
 package coop.tidewater.ledger;
 
 import com.sun.management.OperatingSystemMXBean;
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -22,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -45,6 +48,11 @@ final class LedgerBenchmark {
     private static final int BODY_BYTES = Integer.getInteger("bodyBytes", 189);
     private static final int CERTIFICATE_LAG_BLOCKS = 2;
     private static final int WARM_UP_SECONDS = 10;
+    private static final Cadence CADENCE = new Cadence(
+            Cadence.STANDARD.blocksPerSync(),
+            Cadence.STANDARD.blocksPerCheckpoint(),
+            Integer.getInteger("actionsPerCheckpoint", Cadence.STANDARD.actionsPerCheckpoint()),
+            Cadence.STANDARD.bytesPerCheckpoint());
     private static final PublicKey KEY = Town.keyOf(0).publicKey();
     private static final Signature SIGNATURE = Signature.of(new byte[Signature.BYTES]);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -72,7 +80,9 @@ final class LedgerBenchmark {
             return;
         }
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.resolve("genesis")));
-        Ledger ledger = Ledger.open(genesis, folder.resolve("founding"), folder.resolve("ledger"));
+        RocksStore store = RocksStore.open(folder.resolve("ledger"));
+        store.foundFrom(new FoundingFiles(folder.resolve("founding")));
+        Ledger ledger = Ledger.open(genesis, store, Executors.newSingleThreadExecutor(), CADENCE);
         System.out.printf(
                 "opened in %.1f s at position %d%n",
                 (System.nanoTime() - start) / 1e9, ledger.applied().position());
