@@ -4,6 +4,7 @@ import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 
 /** Nodes on one machine: one genesis and one founding state, which they share, and a folder for each. */
@@ -31,7 +32,9 @@ public record NetworkFolder(Path path) {
         NodeFolder node = node(id);
         DataFolder.found(node.data(), genesis.hash(), id);
         keys.write(node.keyFile());
-        Files.write(genesisFile(), genesis.bytes());
+        // Replaced at a stroke, because a node that was founded a moment ago may be reading it.
+        Path draft = Files.write(node.path().resolve("genesis.new"), genesis.bytes());
+        Files.move(draft, genesisFile(), StandardCopyOption.ATOMIC_MOVE);
         node.configure(id, genesisFile(), foundingState(), api, listen, extra);
         return node;
     }

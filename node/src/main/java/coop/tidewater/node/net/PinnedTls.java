@@ -22,6 +22,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -41,6 +42,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class PinnedTls {
     private static final String[] PROTOCOLS = {"TLSv1.3"};
     private static final String[] CIPHERS = {"TLS_AES_128_GCM_SHA256"};
+    private static final String[] KEY_EXCHANGES = {"x25519"};
     private static final int MAX_CACHED_SESSIONS = 1;
 
     private final SSLContext context;
@@ -63,9 +65,10 @@ final class PinnedTls {
     SSLEngine newEngine(boolean isDialing) {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(isDialing);
-        engine.setNeedClientAuth(true);
-        engine.setEnabledProtocols(PROTOCOLS);
-        engine.setEnabledCipherSuites(CIPHERS);
+        var parameters = new SSLParameters(CIPHERS, PROTOCOLS);
+        parameters.setNeedClientAuth(true);
+        parameters.setNamedGroups(KEY_EXCHANGES);
+        engine.setSSLParameters(parameters);
         return engine;
     }
 
