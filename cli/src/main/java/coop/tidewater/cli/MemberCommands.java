@@ -4,21 +4,14 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** What a member does with an account. */
@@ -109,33 +102,25 @@ final class MemberCommands {
     @Command(name = "verify", description = "Check a receipt file, offline.")
     static final class Verify implements Task {
         @Mixin
-        private Home home;
+        private Offline offline;
 
         @Parameters(paramLabel = "FILE", description = "The receipt.")
         private Path file;
 
-        @Option(
-                names = "--network",
-                paramLabel = "HASH",
-                description = "The genesis hash to trust (default: that of DIR).")
-        private @Nullable String network;
-
         @Override
         public void perform() throws IOException {
-            Hash trusted = network == null ? home.wallet().network().id() : Hash.fromHex(network);
-            try {
-                var whole = ReceiptFile.fromBytes(Files.readAllBytes(file));
-                Roster roster = whole.verify(trusted);
-                Receipt receipt = whole.receipt();
-                BlockHeader block = receipt.block().header();
-                home.say("Valid. Position " + receipt.position() + ": " + Words.of(whole.action()) + ": "
-                        + Words.of(whole.action(), receipt.outcome()) + ".");
-                home.say("It is in block " + block.height() + " of " + Words.time(block.timeMillis()) + ", which "
-                        + receipt.block().certificate().signers().cardinality() + " of " + roster.size()
-                        + " nodes signed.");
-            } catch (MalformedException | UnprovedException e) {
-                throw new CommandException(file + " is NOT a valid receipt: " + e.getMessage(), e);
-            }
+            offline.check(file, "a receipt", (bytes, network) -> {
+                var whole = ReceiptFile.fromBytes(bytes);
+                Roster roster = whole.verify(network);
+                CertifiedHeader block = whole.receipt().block();
+                return "%s\nIt is in block %d of %s, which %d of %d nodes signed."
+                        .formatted(
+                                Words.of(whole.action(), whole.receipt()),
+                                block.header().height(),
+                                Words.time(block.header().timeMillis()),
+                                block.certificate().signers().cardinality(),
+                                roster.size());
+            });
         }
     }
 }

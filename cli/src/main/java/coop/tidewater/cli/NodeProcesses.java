@@ -31,6 +31,7 @@ final class NodeProcesses implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (NodeFolder folder : folders) {
             processes.add(folder.start(HEAP_MEGABYTES, CORES));
+            Files.writeString(folder.path().resolve("pid"), processes.getLast().pid() + "\n");
         }
     }
 
@@ -56,7 +57,8 @@ final class NodeProcesses implements AutoCloseable {
 
     private static boolean isServing(NodeClient node) {
         return node.status()
-                .thenApply(status -> status.node().isServing())
+                .thenApply(status ->
+                        status.node().isServing() && status.node().reason().isEmpty())
                 .exceptionally(_ -> false)
                 .join();
     }

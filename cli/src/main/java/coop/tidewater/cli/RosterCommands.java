@@ -1,6 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
@@ -35,6 +37,32 @@ final class RosterCommands {
                     .forEach(conviction -> home.say(
                             "Node " + conviction.seat() + " was proved to lie in block " + conviction.height() + "."));
         }
+    }
+
+    @Command(name = "export-evidence", description = "Save the proof that a node lied.")
+    void exportEvidence(
+            @Mixin Online online, @Parameters(paramLabel = "ID") int id, @Parameters(paramLabel = "FILE") Path file)
+            throws IOException {
+        try (Session session = online.open()) {
+            Governance.Conviction newest = session.governance().convictions().reversed().stream()
+                    .filter(conviction -> conviction.seat() == id)
+                    .findFirst()
+                    .orElseThrow(() -> new CommandException("node " + id + " was never proved to lie"));
+            Wallet.write(file, session.client().evidenceFor(newest).join().bytes());
+            online.home().say("Saved. Anyone can check it with: commons roster check-evidence " + file);
+        }
+    }
+
+    @Command(name = "check-evidence", description = "Check, offline, the proof that a node lied.")
+    void checkEvidence(@Mixin Offline offline, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        offline.check(file, "evidence", (bytes, network) -> {
+            var whole = EvidenceFile.fromBytes(bytes);
+            String lie = whole.evidence() instanceof Evidence.Fork
+                    ? "two events for one slot"
+                    : "an event that holds a forgery";
+            return "In epoch " + whole.evidence().epoch() + ", " + Words.of(whole.verify(network)) + " signed " + lie
+                    + ".";
+        });
     }
 
     @Command(name = "admit", description = "Propose to seat a new node, or one that has left.")

@@ -38,8 +38,7 @@ final class Sending {
                 .resolve(action.id().toString().substring(0, 16) + ".action");
         Wallet.write(pending, HexFormat.of().formatHex(action.bytes()) + "\n");
         Receipt receipt = await(session, action, pending);
-        home.say("Position " + receipt.position() + ": " + Words.of(action) + ": " + Words.of(action, receipt.outcome())
-                + ".");
+        home.say(Words.of(action, receipt));
         Path file = Objects.requireNonNullElse(
                 receiptFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
         Wallet.write(file, session.client().fileOf(action, receipt).bytes());

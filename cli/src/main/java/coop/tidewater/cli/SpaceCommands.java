@@ -25,7 +25,7 @@ final class SpaceCommands {
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--by-invitation", description = "Only those invited may join.") boolean closed)
             throws IOException {
-        acting.perform(new Operation.CreateSpace(name, !closed));
+        acting.perform(new Operation.CreateSpace(intact(name), !closed));
     }
 
     @Command(name = "join", description = "Join a space.")
@@ -63,7 +63,7 @@ final class SpaceCommands {
             @Parameters(paramLabel = SPACE) long space,
             @Parameters(paramLabel = "TEXT") String text)
             throws IOException {
-        acting.perform(new Operation.Publish(space, text.getBytes(UTF_8)));
+        acting.perform(new Operation.Publish(space, intact(text).getBytes(UTF_8)));
     }
 
     @Command(name = "erase", description = "Erase a post of your own.")
@@ -100,6 +100,14 @@ final class SpaceCommands {
                 next = whole.post().previous();
             }
         }
+    }
+
+    /** Java reads arguments in the locale's encoding, and what is posted stays for good. */
+    private static String intact(String argument) {
+        if (argument.contains("\ufffd")) {
+            throw new CommandException("this locale cannot read all of that text; set LANG to C.UTF-8 or the like");
+        }
+        return argument;
     }
 
     private static String describe(WholePost whole) {

@@ -82,8 +82,7 @@ final class UpCommand implements Task {
             home.say("  export COMMONS_DIR='" + wallet.path().toAbsolutePath() + "'");
         }
         home.say("""
-                  ./commons pay bob 25 --as alice --receipt rent.receipt
-                  ./commons verify rent.receipt
+                  ./commons pay bob 25 --as alice
                   ./commons balance bob
                   ./commons space post 0 "Hello, everyone" --as carol
                   ./commons space read 0

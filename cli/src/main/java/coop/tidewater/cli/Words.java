@@ -5,6 +5,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Encoder;
@@ -15,8 +16,13 @@ import java.util.Locale;
 final class Words {
     private Words() {}
 
-    static String of(Action action) {
-        return AccountName.of(action.signer()) + " " + of(action.operation());
+    static String of(Action action, Receipt receipt) {
+        return "Position %d: %s %s: %s."
+                .formatted(
+                        receipt.position(),
+                        AccountName.of(action.signer()),
+                        of(action.operation()),
+                        of(action, receipt.outcome()));
     }
 
     private static String of(Operation operation) {
@@ -60,7 +66,7 @@ final class Words {
                 + Hash.of(out).toString().substring(0, 32) + ")";
     }
 
-    static String of(Action action, Outcome outcome) {
+    private static String of(Action action, Outcome outcome) {
         if (!outcome.succeeded()) {
             return "NOT done, because " + outcome.verdict().reason();
         }

@@ -2,11 +2,13 @@ package coop.tidewater.client;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
@@ -96,9 +98,21 @@ public final class LedgerClient implements AutoCloseable {
 
     /** All that is needed to check, offline, a receipt that this client has given. */
     public ReceiptFile fileOf(Action action, Receipt receipt) {
-        int epoch = Math.toIntExact(receipt.block().header().epoch());
-        return new ReceiptFile(
-                verifier.genesis().orElseThrow(), verifier.epochChanges().subList(0, epoch), action, receipt);
+        return new ReceiptFile(verifier.lineage(receipt.block().header().epoch()), action, receipt);
+    }
+
+    /** All that is needed to check, offline, that the convicted node lied. */
+    public CompletableFuture<EvidenceFile> evidenceFor(Governance.Conviction conviction) {
+        return attempt(
+                        node -> node.block(conviction.height()),
+                        false,
+                        block -> block.header().position())
+                .thenApply(block -> BlockBody.of(block).evidence().stream()
+                        .map(evidence -> new EvidenceFile(verifier.lineage(evidence.epoch()), evidence))
+                        .filter(file ->
+                                file.verify(verifier.network()).nodeKey().equals(conviction.nodeKey()))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     public Verifier verifier() {

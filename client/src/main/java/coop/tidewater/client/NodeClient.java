@@ -69,6 +69,14 @@ public final class NodeClient implements AutoCloseable {
         return ask(new Request.Blocks(fromHeight), response -> Checks.blocks(fromHeight, verifier, response));
     }
 
+    public CompletableFuture<Block> block(long height) {
+        return ask(
+                new Request.Blocks(height),
+                response -> Checks.blocks(height, verifier, response).stream()
+                        .findFirst()
+                        .orElseThrow(() -> new LedgerException(Code.NOT_FOUND, "it has no block " + height)));
+    }
+
     /** Not proved: it is for comparing nodes with each other. */
     public CompletableFuture<Hash> stateHashAt(long position) {
         return ask(

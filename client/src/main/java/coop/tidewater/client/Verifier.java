@@ -38,9 +38,9 @@ public final class Verifier {
         return Optional.ofNullable(genesis);
     }
 
-    /** The chain from the genesis to the newest roster known. */
-    public List<EpochChange> epochChanges() {
-        return List.copyOf(changes);
+    /** The way to the roster of an epoch that is known. */
+    public Lineage lineage(long epoch) {
+        return new Lineage(genesis().orElseThrow(), List.copyOf(changes).subList(0, Math.toIntExact(epoch)));
     }
 
     int rosterCount() {

@@ -38,7 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>An action comes in by the {@link Router} or a {@link WebSocket}, waits its connection's turn in a {@link Lane}, is
  * checked by the {@link Intake}, and lies on the {@link Desk} until its block is certified. Its receipt goes back through
- * the {@link Caller} to a {@link Responder}. A read takes the other lane, to {@link Reads}.
+ * the {@link Caller} to a {@link Responder}. A read takes another lane, to {@link Reads}.
  */
 public final class ApiServer implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
@@ -62,6 +62,7 @@ public final class ApiServer implements AutoCloseable {
     private final Pages pages;
     private final ApiMetrics metrics;
     private final Lane.Destination toIntake;
+    private final Lane.Destination toQuickReads;
     private final Lane.Destination toReads;
     private final Channel listener;
 
@@ -75,6 +76,8 @@ public final class ApiServer implements AutoCloseable {
         this.pages = new Pages(ledger, host, registry);
         this.metrics = new ApiMetrics(registry, connections::get, desk::size);
         this.toIntake = new Lane.Destination(signaturePool, new Intake(ledger, host, reads, desk)::serve);
+        // What is in memory is read on the I/O thread: to wake another would cost more than the read.
+        this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
         this.toReads = new Lane.Destination(readers, reads::serve);
         this.listener = listen(address);
         long intervalMillis = REVIEW_INTERVAL.toMillis();
@@ -164,7 +167,7 @@ public final class ApiServer implements AutoCloseable {
             channel.close();
             return;
         }
-        var caller = new Caller(channel, toIntake, toReads, metrics);
+        var caller = new Caller(channel, toIntake, toQuickReads, toReads, metrics);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, Limits.IDLE_TIMEOUT.toMillis(), 0, TimeUnit.MILLISECONDS),

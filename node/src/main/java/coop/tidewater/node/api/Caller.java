@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Query;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,6 +24,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final ApiMetrics metrics;
     private final Lane actions;
+    private final Lane quickReads;
     private final Lane reads;
     private final Queue<Answered> answered = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakePending = new AtomicBoolean();
@@ -30,10 +32,16 @@ final class Caller extends ChannelInboundHandlerAdapter {
     private @Nullable Responder responder;
     private volatile int openCount;
 
-    Caller(Channel channel, Lane.Destination actions, Lane.Destination reads, ApiMetrics metrics) {
+    Caller(
+            Channel channel,
+            Lane.Destination actions,
+            Lane.Destination quickReads,
+            Lane.Destination reads,
+            ApiMetrics metrics) {
         this.channel = channel;
         this.metrics = metrics;
         this.actions = new Lane(channel, actions, this::proceed);
+        this.quickReads = new Lane(channel, quickReads, this::proceed);
         this.reads = new Lane(channel, reads, this::proceed);
     }
 
@@ -56,10 +64,19 @@ final class Caller extends ChannelInboundHandlerAdapter {
             if (++count > Limits.MAX_OPEN_PER_CONNECTION) {
                 ticket.answer(Code.TOO_MANY, "this connection has too many requests open");
             } else {
-                (ticket.request() instanceof Request.Submit ? actions : reads).add(ticket);
+                laneFor(ticket.request()).add(ticket);
             }
         }
         proceed();
+    }
+
+    private Lane laneFor(Request request) {
+        return switch (request) {
+            case Request.Submit _ -> actions;
+            case Request.Read read
+            when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace -> quickReads;
+            default -> reads;
+        };
     }
 
     /** Any thread may call this. */
@@ -90,6 +107,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
         }
         writeAnswers();
         actions.takeTurn();
+        quickReads.takeTurn();
         reads.takeTurn();
     }
 
@@ -119,6 +137,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         actions.clear();
+        quickReads.clear();
         reads.clear();
         answered.clear();
         context.fireChannelInactive();

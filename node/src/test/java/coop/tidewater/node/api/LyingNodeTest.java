@@ -4,6 +4,7 @@ import static coop.tidewater.node.api.ScriptedNode.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
@@ -11,6 +12,7 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
@@ -21,6 +23,10 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
@@ -215,6 +221,30 @@ class LyingNodeTest {
         try (LedgerClient client = liarFirst(new Patience(BRISK.askAnotherAfter(), Duration.ofSeconds(1)))) {
             assertThat(failureOf(client.submit(stranger)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
         }
+    }
+
+    @Test
+    void theProofThatANodeLiedCanBeExportedAndFramesNobodyElse() {
+        Event forged = Event.create(
+                node.network,
+                0,
+                new Slot(2, 0, 0),
+                List.of(),
+                0,
+                Payload.of(List.of(new Item(new byte[] {1}))),
+                hash -> ScriptedNode.keysOf(2).nodeKey().sign(hash.bytes()));
+        node.order(CheckedEvent.of(forged, node.network, node.ledger.roster()));
+        byte[] file;
+        try (var client = new LedgerClient(node.network, List.of(node.api.address()))) {
+            file = client.evidenceFor(node.ledger.governance().convictions().getFirst())
+                    .join()
+                    .bytes();
+        }
+
+        assertThat(EvidenceFile.fromBytes(file).verify(node.network).id()).isEqualTo(2);
+        file[file.length - 1] ^= 1;
+        assertThatThrownBy(() -> EvidenceFile.fromBytes(file).verify(node.network))
+                .isInstanceOf(UnprovedException.class);
     }
 
     @Test

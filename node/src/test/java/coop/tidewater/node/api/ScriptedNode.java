@@ -121,8 +121,11 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     Receipts order(List<Action> actions) {
+        return order(new CheckedEvent(Hash.ZERO, ledger.roster().epoch(), actions, List.of()));
+    }
+
+    Receipts order(CheckedEvent event) {
         Roster roster = ledger.roster();
-        var event = new CheckedEvent(Hash.ZERO, roster.epoch(), actions, List.of());
         BlockHeader header = ledger.apply(roster.epoch(), ledger.applied().nextRound(), timeMillis, List.of(event))
                 .orElseThrow()
                 .header();

@@ -1,0 +1,31 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the steps of every command that checks a file without asking any node. */
+final class Offline {
+    @Mixin
+    private Home home;
+
+    @Option(names = "--network", paramLabel = "HASH", description = "The genesis hash to trust (default: that of DIR).")
+    private @Nullable String network;
+
+    /** @param verify says what the bytes prove in that network, or throws */
+    void check(Path file, String what, BiFunction<byte[], Hash, String> verify) throws IOException {
+        Hash trusted = network == null ? home.wallet().network().id() : Hash.fromHex(network);
+        try {
+            home.say("Valid. " + verify.apply(Files.readAllBytes(file), trusted));
+        } catch (MalformedException | UnprovedException e) {
+            throw new CommandException(file + " is NOT valid as " + what + ": " + e.getMessage(), e);
+        }
+    }
+}

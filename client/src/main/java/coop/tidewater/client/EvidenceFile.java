@@ -1,0 +1,31 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/** Proof that a node lied, which anyone who knows the network's id can check offline. */
+public record EvidenceFile(Lineage lineage, Evidence evidence) {
+    private static final String MAGIC = "commons/evidence/1";
+
+    /** Gives the liar's seat, or throws an {@link UnprovedException}. */
+    public Seat verify(Hash network) {
+        Roster roster = lineage.verify(network);
+        UnprovedException.check(evidence.holds(network, roster), "it does not show a lie that a node signed");
+        return roster.seat(evidence.creator());
+    }
+
+    public static EvidenceFile fromBytes(byte[] bytes) {
+        return Decoder.whole(bytes, in -> new EvidenceFile(Lineage.decode(MAGIC, in), Evidence.decode(in)));
+    }
+
+    public byte[] bytes() {
+        Encoder out = lineage.encode(MAGIC);
+        evidence.encode(out);
+        return out.toBytes();
+    }
+}
