@@ -83,8 +83,8 @@ public final class Hashgraph {
 
     /**
      * What an event with these parents would be. Those at or above the floor must be held. An honest creator names its
-     * previous event first, <em>even if that is below the floor</em>: nodes with lower floors read its mind from there.
-     * If no parent reaches the floor, neither does the draft, and no such event should be made.
+     * previous event first, <em>even if that is below the floor</em>, unless the draft is two or more rounds later:
+     * nodes with lower floors read its mind from there. No event should be made of a draft below the floor.
      */
     public Draft draft(int creator, List<EventRef> parents) {
         long round = 0;
