@@ -25,7 +25,9 @@ final class Gossip {
     private static final int EVENT_OVERHEAD_BYTES = 200;
 
     private static final int MAX_OPEN_SYNCS = 6;
-    private static final int SYNC_TIMEOUT_MILLIS = 1_000;
+
+    /** A sync that takes longer no longer counts as open. It is never repeated: that would only lengthen the queue. */
+    private static final int SYNC_PATIENCE_MILLIS = 250;
 
     private final Context context;
     private final Roster roster;
@@ -102,6 +104,7 @@ final class Gossip {
 
     void greet(int peer) {
         heard.clear(peer);
+        openSyncs.remove(peer);
         sendStatus(peer);
     }
 
@@ -188,9 +191,8 @@ final class Gossip {
     private long startSync(long now) {
         if (now >= syncMillis) {
             syncMillis = now + pace.eventMillis();
-            openSyncs.values().removeIf(startedMillis -> now - startedMillis > SYNC_TIMEOUT_MILLIS);
             long open = openSyncs.values().stream()
-                    .filter(startedMillis -> now - startedMillis < SYNC_TIMEOUT_MILLIS / 4)
+                    .filter(startedMillis -> now - startedMillis < SYNC_PATIENCE_MILLIS)
                     .count();
             Peer partner = context.peers().choose(peer -> !openSyncs.containsKey(peer.id), _ -> 0);
             if (partner != null && open < MAX_OPEN_SYNCS) {
