@@ -2,26 +2,29 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.lab.sim.store.SignerNumber;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** The checks at the end of a run: what clients were told, against the final order and state. */
 final class Audit {
     private static final int BLOCKS_AT_ONCE_BYTES = 8 << 20;
 
-    private record SignerNumber(long signer, long number) {}
+    private record Use(Hash action, long height) {}
 
     private final World world;
     private final Referee referee;
     private final Books books;
     private final List<Hash> order = new ArrayList<>();
+    private final Map<SignerNumber, Use> uses = new HashMap<>();
 
     private Audit(World world, Books books) {
         this.world = world;
@@ -38,15 +41,14 @@ final class Audit {
     }
 
     private void readOrder() {
-        var used = new HashSet<SignerNumber>();
         for (long height = 1; height <= books.certified().height(); ) {
             for (Block block : books.blocks(height, BLOCKS_AT_ONCE_BYTES)) {
                 height++;
                 for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
                     Action action = entry.action();
                     order.add(action.id());
-                    if (!used.add(new SignerNumber(action.signer(), action.number()))
-                            || !CheapNotary.verifies(action)) {
+                    var use = new Use(action.id(), block.header().height());
+                    if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
                         referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
                     }
                 }
@@ -61,9 +63,13 @@ final class Audit {
                 referee.broken(Promise.P1, errand.action + " is not at " + errand.position + ", as its receipt says");
             }
         }
-        for (Errand errand : crowd.closed()) {
-            if (errand.position > 0) {
-                referee.broken(Promise.P1, errand.action + " has a receipt, and was also said to be void");
+        for (Crowd.Closure closure : crowd.closures()) {
+            Use use = uses.get(SignerNumber.of(closure.action()));
+            if (use == null) {
+                referee.broken(Promise.P1, closure.action() + " was refused for a number that is not used");
+            } else if (use.action().equals(closure.action().id())
+                    && use.height() >= closure.fate().receiptsKeptFromHeight()) {
+                referee.broken(Promise.P1, closure.action() + " was applied, but a node had no receipt for it");
             }
         }
     }

@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
 final class Crowd {
     private static final long MAX_RESUBMIT_MICROS = Micros.ofMillis(500);
 
+    /** A node has said that the action's number is used, and had no receipt for it. */
+    record Closure(Action action, Fate.Closed fate) {}
+
     private final World world;
     private final Plan plan;
     private final Agenda agenda;
@@ -30,7 +33,7 @@ final class Crowd {
     private final int[] actionsSigned;
     private final Waits waits;
     private final List<Errand> receipted = new ArrayList<>();
-    private final List<Errand> closed = new ArrayList<>();
+    private final List<Closure> closures = new ArrayList<>();
     private int errandsOpen;
     private long actionBytes;
 
@@ -177,9 +180,18 @@ final class Crowd {
     }
 
     void answered(Errand errand, Fate fate) {
-        if (!(fate instanceof Fate.Receipted(long position))) {
-            closed.add(errand);
-        } else if (errand.position == 0) {
+        if (fate instanceof Fate.Receipted(long position)) {
+            noteReceipt(errand, position);
+        } else if (fate instanceof Fate.Closed closed) {
+            closures.add(new Closure(errand.action, closed));
+        }
+        if (errand.isOpen) {
+            finish(errand, errand.position > 0);
+        }
+    }
+
+    private void noteReceipt(Errand errand, long position) {
+        if (errand.position == 0) {
             errand.position = position;
             receipted.add(errand);
             if (plan.isRealistic()
@@ -189,9 +201,6 @@ final class Crowd {
         } else if (errand.position != position) {
             world.referee()
                     .broken(Promise.P3, errand.action + " has receipts for " + errand.position + " and " + position);
-        }
-        if (errand.isOpen) {
-            finish(errand, errand.position > 0);
         }
     }
 
@@ -215,9 +224,8 @@ final class Crowd {
         return receipted;
     }
 
-    /** Those that some node said could never be applied. */
-    List<Errand> closed() {
-        return closed;
+    List<Closure> closures() {
+        return closures;
     }
 
     int errandsOpen() {

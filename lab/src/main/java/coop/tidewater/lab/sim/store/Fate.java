@@ -7,6 +7,6 @@ public sealed interface Fate {
 
     record Receipted(long position) implements Fate {}
 
-    /** It can never be applied, as when another action has taken its number. */
-    record Closed() implements Fate {}
+    /** Its number is used: by another action, or by itself in a block below the oldest whose receipts must be kept. */
+    record Closed(long receiptsKeptFromHeight) implements Fate {}
 }

@@ -25,6 +25,9 @@ public final class RealBooks implements Books {
     private static final int MAX_BLOCKS_PER_SYNC = 32;
     private static final int MAX_BLOCKS_PER_CHECKPOINT = 128;
 
+    /** The ledger promises to find the receipts of this many. */
+    private static final int CHECKPOINTS_WITH_RECEIPTS = 256;
+
     private final Genesis genesis;
     private final MemoryStore store;
     private final Predicate<Action> verifies;
@@ -101,8 +104,13 @@ public final class RealBooks implements Books {
         return switch (ledger.standing(action)) {
             case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> new Fate.Open();
             case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
-                ledger.receipt(action.id()).map(RealBooks::verified).orElseGet(Fate.Closed::new);
+                ledger.receipt(action.id()).map(RealBooks::verified).orElseGet(this::closed);
         };
+    }
+
+    private Fate closed() {
+        return new Fate.Closed(
+                certified().height() - (long) CHECKPOINTS_WITH_RECEIPTS * cadence.blocksPerCheckpoint() + 1);
     }
 
     private static Fate verified(Receipt receipt) {

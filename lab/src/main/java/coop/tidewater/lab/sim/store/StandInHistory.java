@@ -28,12 +28,6 @@ import java.util.function.Predicate;
  * apply each signer's number at most once, but nothing is computed from the actions except a running hash.
  */
 public final class StandInHistory {
-    private record SignerNumber(long signer, long number) {
-        static SignerNumber of(Action action) {
-            return new SignerNumber(action.signer(), action.number());
-        }
-    }
-
     private record Placement(Hash action, long position) {}
 
     private record Page(BlockHeader header, List<Event> events, byte[] body) {}
@@ -159,7 +153,7 @@ public final class StandInHistory {
             }
             return placement.action().equals(action.id())
                     ? new Fate.Receipted(placement.position())
-                    : new Fate.Closed();
+                    : new Fate.Closed(0);
         }
 
         @Override
