@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
         var blocks = new BlockServer(threads.start("blocks"), ledger, mesh, config.uplinkBytesPerSecond());
         var notary = new KeyNotary(keys);
-        var effects = new RealEffects(mesh, blocks, log, signatures, applier, notary, loop, threads, certified);
+        var effects = new RealEffects(mesh, blocks, log, signatures, applier, notary, loop, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
 
         long seed = new SecureRandom().nextLong();

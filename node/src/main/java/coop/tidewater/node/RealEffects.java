@@ -8,15 +8,12 @@ import coop.tidewater.node.core.Message;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Roster;
 
 /**
  * Hands each of the replica's wishes to the part whose thread carries it out.
- *
- * @param startedAt the ledger's certified block when the node started
  */
 record RealEffects(
         Mesh mesh,
@@ -26,8 +23,7 @@ record RealEffects(
         Applier applier,
         KeyNotary notary,
         ReplicaLoop loop,
-        Threads threads,
-        BlockHeader startedAt)
+        Threads threads)
         implements Effects {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
@@ -56,12 +52,14 @@ record RealEffects(
         log.sync(mark);
     }
 
-    /** Nearly all the events of rounds that were certified before a restart were applied then, and are passed over. */
     @Override
     public void check(Event event, Roster roster) {
-        if (event.epoch() > startedAt.nextEpoch() || event.round() >= startedAt.nextRound()) {
-            signatures.begin(event, roster, notary.hasJustSigned(event));
-        }
+        signatures.check(event, roster, () -> loop.post(replica -> replica.foundGood(event.ref())));
+    }
+
+    @Override
+    public void trust(Event event, Roster roster) {
+        signatures.trust(event, roster);
     }
 
     @Override

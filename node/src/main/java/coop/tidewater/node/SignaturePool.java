@@ -6,10 +6,12 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -33,10 +35,23 @@ final class SignaturePool {
         this.threads = threads;
     }
 
-    /** @param isOwn whether this process made the event, and so has already checked each of its items */
-    void begin(Event event, Roster roster, boolean isOwn) {
-        var task = new FutureTask<>(() ->
-                isOwn ? CheckedEvent.of(event, network, roster, _ -> true) : CheckedEvent.of(event, network, roster));
+    void check(Event event, Roster roster, Runnable ifGood) {
+        begin(event, () -> {
+            CheckedEvent checked = CheckedEvent.of(event, network, roster);
+            if (checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
+                ifGood.run();
+            }
+            return checked;
+        });
+    }
+
+    /** Only reads the actions. */
+    void trust(Event event, Roster roster) {
+        begin(event, () -> CheckedEvent.of(event, network, roster, _ -> true));
+    }
+
+    private void begin(Event event, Callable<CheckedEvent> work) {
+        var task = new FutureTask<>(work);
         checks.put(event.ref(), new Check(event.epoch(), task));
         threads.execute(task);
     }
@@ -45,7 +60,7 @@ final class SignaturePool {
     List<CheckedEvent> finish(List<Event> events, Roster roster) {
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
-                begin(event, roster, false);
+                check(event, roster, () -> {});
             }
         }
         for (Event event : events.reversed()) {

@@ -186,9 +186,21 @@ final class NodeProcess implements Effects, Port.Listener {
         scribe.sync(mark);
     }
 
-    /** Checking overlaps with the rounds that ordering takes, so it adds no time. */
+    /** Checking overlaps with the rounds that ordering takes, so it delays only this node's vouch. */
     @Override
-    public void check(Event event, Roster creators) {}
+    public void check(Event event, Roster creators) {
+        if (world.verdicts().isGood(event, creators)) {
+            later(costs.screenMicros(event.payload().count()), () -> replica.foundGood(event.ref()));
+        }
+    }
+
+    @Override
+    public void trust(Event event, Roster creators) {
+        if (machine.isHonest() && !world.verdicts().isGood(event, creators)) {
+            world.referee()
+                    .broken(Promise.P3, "node " + machine.id() + " trusted " + event + ", which holds a forgery");
+        }
+    }
 
     @Override
     public void screen(Message.Parcel parcel) {

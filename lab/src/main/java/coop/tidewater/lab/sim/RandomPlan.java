@@ -94,7 +94,8 @@ final class RandomPlan {
                 dice.chance(0.5) ? eventMillis : eventMillis / 2,
                 wide.heartbeatMillis(),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),
-                uplink);
+                uplink,
+                dice.chance(0.9));
     }
 
     private Topology topology() {

@@ -21,6 +21,7 @@ final class World {
     private final Settings settings;
     private final Network network;
     private final Referee referee = new Referee();
+    private final Verdicts verdicts;
     private final List<Draws> draws;
     private final List<Machine> machines = new ArrayList<>();
     private final List<Crowd> crowds = new ArrayList<>();
@@ -29,6 +30,7 @@ final class World {
         this.plan = plan;
         Foundation foundation = Foundation.of(plan);
         genesis = foundation.genesis();
+        verdicts = new Verdicts(genesis.hash());
         settings = new Settings(plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo());
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         draws = plan.workload().phases().stream()
@@ -65,6 +67,10 @@ final class World {
 
     Network network() {
         return network;
+    }
+
+    Verdicts verdicts() {
+        return verdicts;
     }
 
     Referee referee() {

@@ -27,8 +27,11 @@ public interface Effects {
     /** Makes all that was logged so far durable, then calls {@link Replica#synced} with this mark. */
     void sync(long mark);
 
-    /** The event is in the graph and will probably be ordered, so this is the time to check its items' signatures. */
+    /** Checks the signatures of the event's items, and calls {@link Replica#foundGood} if every item is good. */
     void check(Event event, Roster roster);
+
+    /** An honest node has found all the event's items good. Any ordered event that is not trusted must be checked. */
+    void trust(Event event, Roster roster);
 
     /** Checks the signatures of a parcel that a peer asks us to carry, then calls {@link Replica#screened}. */
     void screen(Message.Parcel parcel);

@@ -39,6 +39,7 @@ final class Epoch implements Intake.Listener {
     private final Intake intake;
     private final Gossip gossip;
     private final Gate gate;
+    private final Vouching vouching;
     private final int self;
 
     /** Absent if this node has no seat. */
@@ -81,6 +82,7 @@ final class Epoch implements Intake.Listener {
             gate.openFromTheStart();
         }
         gossip = new Gossip(parts, this::signedRound);
+        vouching = new Vouching(parts);
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
@@ -95,6 +97,10 @@ final class Epoch implements Intake.Listener {
 
     Hashgraph graph() {
         return graph;
+    }
+
+    Vouching vouching() {
+        return vouching;
     }
 
     int eventsWaiting() {
@@ -166,7 +172,8 @@ final class Epoch implements Intake.Listener {
     }
 
     private void publish(Event own) {
-        gossip.push(own);
+        gossip.push(own, vouching.takeVouch());
+        vouching.justMade(own);
         intake.recover(own);
         unorderedOwn.removeIf(ref -> ref.round() < graph.decidedRound() - 2 * LATE_ROUNDS);
         outbox.uplink()
@@ -182,7 +189,7 @@ final class Epoch implements Intake.Listener {
             context.effects().log(event);
         }
         if (!event.payload().isEmpty()) {
-            context.effects().check(event, roster);
+            vouching.admitted(event);
             outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
             if (author != null) {
                 author.hurryThrough(event.round());
@@ -221,6 +228,7 @@ final class Epoch implements Intake.Listener {
         if (chain.certifiedRound() > certifiedRound) {
             certifiedRound = chain.certifiedRound();
             intake.certifiedThrough(certifiedRound);
+            vouching.forgetBelow(graph.floor());
         }
     }
 
@@ -230,6 +238,7 @@ final class Epoch implements Intake.Listener {
         coinFlips = graph.coinFlips();
         staleEvents = graph.staleEvents();
         for (OrderedRound round : graph.takeOrdered()) {
+            vouching.ordered(round.events());
             chain.ordered(round);
             for (Event event : round.events()) {
                 if (event.creator() == self) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells peers what this node has: its own events, its tips, and whatever they ask for. */
 final class Gossip {
@@ -57,13 +58,16 @@ final class Gossip {
     }
 
     /** The farthest peers go first, so that the upload and the journey overlap. */
-    void push(Event own) {
+    void push(Event own, @Nullable Vouch vouch) {
         if (pace.gossip() == Pace.Gossip.PUSH) {
             int[] peers = context.peers().seated().stream()
                     .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                     .mapToInt(peer -> peer.id)
                     .toArray();
             context.effects().broadcast(peers, Sketch.bare(own));
+            if (vouch != null) {
+                context.effects().broadcast(peers, vouch);
+            }
         }
     }
 

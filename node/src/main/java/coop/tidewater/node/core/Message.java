@@ -16,6 +16,7 @@ import java.util.Optional;
 /** All that one node says to another. Events travel as {@link Sketch}es. None of it is a vote. */
 public sealed interface Message
         permits Sketch,
+                Vouch,
                 Message.Pull,
                 Message.Status,
                 Message.Echo,
@@ -38,6 +39,7 @@ public sealed interface Message
     int BLOCKS = 10;
     int SYNC = 11;
     int SYNC_DONE = 12;
+    int VOUCH = 32;
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
@@ -46,6 +48,7 @@ public sealed interface Message
         return switch (in.octet()) {
             case BARE_EVENT -> Sketch.decode(in, network, false);
             case WHOLE_EVENT -> Sketch.decode(in, network, true);
+            case VOUCH -> Vouch.decode(in);
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, Want::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());

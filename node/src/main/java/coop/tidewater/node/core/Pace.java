@@ -8,6 +8,7 @@ package coop.tidewater.node.core;
  * @param heartbeatMillis that time when idle
  * @param pullDelayMillis how long a missing parent may still be on its way before it is asked for
  * @param uplinkBytesPerSecond what the node may send to its peers
+ * @param sharesChecking whether it takes part in {@link Vouching}, or checks every signature itself
  */
 public record Pace(
         Gossip gossip,
@@ -16,7 +17,8 @@ public record Pace(
         int eagerMillis,
         int heartbeatMillis,
         int pullDelayMillis,
-        long uplinkBytesPerSecond) {
+        long uplinkBytesPerSecond,
+        boolean sharesChecking) {
     public static final long TARGET_UPLINK_BYTES_PER_SECOND = 200_000_000 / Byte.SIZE;
 
     public enum Gossip {
@@ -33,13 +35,14 @@ public record Pace(
 
     public static Pace paper(int rosterSize, long uplinkBytesPerSecond) {
         int syncMillis = Math.min(100, 8 + rosterSize / 2);
-        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 200, uplinkBytesPerSecond);
+        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 200, uplinkBytesPerSecond, false);
     }
 
     /** Every event costs every node a message and a signature check, so a larger network takes a slower pace. */
     public static Pace wide(int rosterSize, long uplinkBytesPerSecond) {
         int eventMillis = (int) Math.max(25, 11 * Math.pow(rosterSize, 0.4));
         int heartbeatMillis = Math.max(500, 4 * eventMillis);
-        return new Pace(Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 30, uplinkBytesPerSecond);
+        return new Pace(
+                Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 30, uplinkBytesPerSecond, true);
     }
 }

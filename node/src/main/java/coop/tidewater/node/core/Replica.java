@@ -3,6 +3,7 @@ package coop.tidewater.node.core;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayList;
@@ -77,6 +78,7 @@ public final class Replica {
         }
         switch (message) {
             case Sketch sketch -> epoch.receive(peer, sketch);
+            case Vouch vouch -> epoch.vouching().receive(peer, vouch);
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo -> context.peers().sawRoundTrip(peer, context.nowMillis() - echo.sentMillis());
@@ -122,6 +124,11 @@ public final class Replica {
     /** The item has its receipt, or can never have one. */
     public void settle(Item item) {
         outbox.settle(item);
+    }
+
+    /** Answers {@link Effects#check}. */
+    public void foundGood(EventRef event) {
+        epoch.vouching().foundGood(event);
     }
 
     /** Answers {@link Effects#screen} with the parcel's well-signed items. */

@@ -1,0 +1,217 @@
+package coop.tidewater.node.core;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out the checking of members' signatures, the largest cost of all, without sampling. Whether an event's items
+ * are well signed depends on their bytes alone, so the word of one honest node is as good as a check, and among more
+ * nodes than can be lying there is one. An event that has too few such vouchers when it is ordered is checked here.
+ *
+ * <p>Who checks what needs no agreement. The roster is a ring, and a node checks a creator's events unless enough of
+ * the nodes between the two have lately vouched for them. So when vouchers die, lag or keep silent, the next step in.
+ */
+final class Vouching {
+    /** A node that had to step in stays for this long, so that liars cannot make it start and stop at will. */
+    private static final int DUTY_MILLIS = 3_000;
+
+    /** One spare voucher for this many seats, since a few are always behind a lost packet. */
+    private static final int SEATS_PER_SPARE = 30;
+
+    /** A vouch for events that have not all arrived is kept this long. */
+    private static final int MAX_WAIT_MILLIS = 1_000;
+
+    private static final int MAX_WAITING_PER_PEER = 64;
+
+    /** An event with items, from its admission until it is ordered. */
+    private static final class Case {
+        final EventRef ref;
+        final BitSet vouchers = new BitSet();
+        final boolean isChecked;
+
+        Case(EventRef ref, boolean isChecked) {
+            this.ref = ref;
+            this.isChecked = isChecked;
+        }
+    }
+
+    private record Waiting(int voucher, Vouch vouch, long arrivedMillis) {}
+
+    private final Context context;
+    private final Roster roster;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Chain chain;
+    private final boolean isShared;
+    private final int self;
+    private final List<List<Case>> casesByCreator;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final int[] waitingByVoucher;
+    private final List<EventRef> foundGood = new ArrayList<>();
+
+    /** The creators whose events others are seen to check. */
+    private final BitSet relieved = new BitSet();
+
+    private final long[] neededMillis;
+    private @Nullable EventRef newestOwn;
+
+    Vouching(Epoch.Parts parts) {
+        this.context = parts.context();
+        this.roster = parts.roster();
+        this.graph = parts.graph();
+        this.tips = parts.tips();
+        this.chain = parts.chain();
+        this.isShared = parts.pace().sharesChecking();
+        this.self = roster.creatorOf(context.self());
+        this.casesByCreator =
+                Stream.<List<Case>>generate(ArrayList::new).limit(roster.size()).toList();
+        this.waitingByVoucher = new int[roster.size()];
+        this.neededMillis = new long[roster.size()];
+        Arrays.fill(neededMillis, Long.MIN_VALUE / 2);
+    }
+
+    /** This node checked the items as they came in. */
+    void justMade(Event own) {
+        newestOwn = own.ref();
+    }
+
+    void admitted(Event event) {
+        if (event.ref().equals(newestOwn)) {
+            context.effects().trust(event, roster);
+            return;
+        }
+        // An event of a certified round was nearly always applied with it, as after a restart.
+        boolean isOnDuty = !relieved.get(event.creator()) && event.round() > chain.certifiedRound();
+        var opened = new Case(event.ref(), isOnDuty);
+        // An honest creator checks what it carries, so its signature is its vouch.
+        opened.vouchers.set(event.creator());
+        casesByCreator.get(event.creator()).add(opened);
+        if (opened.isChecked) {
+            check(event);
+        }
+    }
+
+    private void check(Event event) {
+        context.tally().add(Mark.ITEMS_CHECKED, event.payload().count());
+        context.effects().check(event, roster);
+    }
+
+    /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
+    void foundGood(EventRef event) {
+        if (event.creator() < roster.size()
+                && caseOf(event) != null
+                && !tips.isForker(event.creator())
+                && foundGood.size() < Vouch.MAX_EVENTS) {
+            foundGood.add(event);
+        }
+    }
+
+    /** Called as an own event goes out, so that both travel in one packet. */
+    @Nullable
+    Vouch takeVouch() {
+        Vouch vouch = foundGood.isEmpty() || !isShared ? null : Vouch.of(roster.epoch(), foundGood);
+        foundGood.clear();
+        return vouch;
+    }
+
+    void receive(int peer, Vouch vouch) {
+        int voucher = roster.creatorOf(peer);
+        if (voucher >= 0 && vouch.epoch() == roster.epoch() && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER) {
+            waitingByVoucher[voucher]++;
+            waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
+            countArrived(2);
+        }
+    }
+
+    /** Counts the oldest vouches, as far as their events are here. */
+    private void countArrived(int most) {
+        for (int left = Math.min(most, waiting.size()); left > 0; left--) {
+            Waiting next = waiting.removeFirst();
+            if (count(next.voucher(), next.vouch()) || context.nowMillis() - next.arrivedMillis() > MAX_WAIT_MILLIS) {
+                waitingByVoucher[next.voucher()]--;
+            } else {
+                waiting.addLast(next);
+            }
+        }
+    }
+
+    private boolean count(int voucher, Vouch vouch) {
+        long[] slots = vouch.slots();
+        var events = new EventRef[slots.length];
+        for (int i = slots.length - 1; i >= 0; i--) {
+            Event event = Slot.creatorOf(slots[i]) < roster.size() ? graph.first(slots[i]) : null;
+            if (event == null) {
+                return false;
+            }
+            events[i] = event.ref();
+        }
+        if (vouch.isFor(Arrays.asList(events))) {
+            for (EventRef event : events) {
+                Case vouched = caseOf(event);
+                if (vouched != null) {
+                    vouched.vouchers.set(voucher);
+                }
+            }
+        }
+        return true;
+    }
+
+    private @Nullable Case caseOf(EventRef event) {
+        List<Case> cases = casesByCreator.get(event.creator());
+        for (int i = cases.size() - 1; i >= 0; i--) {
+            EventRef ref = cases.get(i).ref;
+            if (ref.packedSlot() == event.packedSlot() && (ref == event || ref.equals(event))) {
+                return cases.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** The last moment: each of these events is now either trusted or checked. */
+    void ordered(List<Event> events) {
+        countArrived(waiting.size());
+        for (Event event : events) {
+            Case closed = caseOf(event.ref());
+            if (closed == null) {
+                continue;
+            }
+            casesByCreator.get(event.creator()).remove(closed);
+            if (!closed.isChecked && closed.vouchers.cardinality() > roster.tolerated()) {
+                context.tally().add(Mark.ITEMS_TRUSTED, event.payload().count());
+                context.effects().trust(event, roster);
+            } else if (!closed.isChecked) {
+                context.tally().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
+                check(event);
+            }
+            reviewDuty(event.creator(), closed.vouchers);
+        }
+    }
+
+    private void reviewDuty(int creator, BitSet vouchers) {
+        int before = creator < self
+                ? vouchers.get(creator, self).cardinality()
+                : vouchers.cardinality()
+                        - vouchers.get(Math.max(0, self), creator).cardinality();
+        if (!isShared || creator == self || before <= roster.tolerated() + roster.size() / SEATS_PER_SPARE) {
+            relieved.clear(creator);
+            neededMillis[creator] = context.nowMillis();
+        } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
+            relieved.set(creator);
+        }
+    }
+
+    void forgetBelow(long floor) {
+        casesByCreator.forEach(cases -> cases.removeIf(stale -> stale.ref.round() < floor));
+    }
+}
