@@ -93,6 +93,7 @@ final class RandomPlan {
                 eventMillis,
                 dice.chance(0.5) ? eventMillis : eventMillis / 2,
                 wide.heartbeatMillis(),
+                dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),
                 uplink,
                 dice.chance(0.9));

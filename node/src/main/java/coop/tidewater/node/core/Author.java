@@ -48,6 +48,8 @@ final class Author {
     private long createdMillis = Long.MIN_VALUE / 2;
     private long lookMillis;
     private long busyUntilRound;
+    private long awaitedRound;
+    private long awaitedUntilMillis;
     private int endorsed;
     private int partner = -1;
 
@@ -121,7 +123,10 @@ final class Author {
         if (now >= earliest && now >= lookMillis) {
             boolean isDue = now >= createdMillis + pace.eventMillis();
             createIfOfUse(isDue, isCurrent);
-            lookMillis = now + (unsynced == null && isDue ? pace.eventMillis() / 4 + 1 : LOOK_MILLIS);
+            lookMillis = now
+                    + (unsynced == null && isDue && now >= awaitedUntilMillis
+                            ? pace.eventMillis() / 4 + 1
+                            : LOOK_MILLIS);
         }
         return unsynced != null ? Long.MAX_VALUE : Math.max(earliest, lookMillis);
     }
@@ -139,12 +144,35 @@ final class Author {
         boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
         int index = advances || newest == null ? 0 : newest.index() + 1;
         boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
-        if (isSound && isOfUse && isValid && (isDue || isStep) && gate.admits(draft.round())) {
+        if (isSound
+                && isOfUse
+                && isValid
+                && (isDue || isStep)
+                && !(advances && awaitsStragglers(draft.round()))
+                && gate.admits(draft.round())) {
             endorsed = draft.endorsed();
             boolean mayCarry =
                     isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);
         }
+    }
+
+    /**
+     * A witness that only some of the next round's witnesses have heard of splits their vote, and the election takes a
+     * round longer. So a new witness waits a little for creators that have been keeping up until now.
+     */
+    private boolean awaitsStragglers(long round) {
+        if (round > awaitedRound) {
+            awaitedRound = round;
+            awaitedUntilMillis = context.nowMillis() + pace.stragglerMillis();
+        }
+        for (int creator = 0; creator < roster.size() && context.nowMillis() < awaitedUntilMillis; creator++) {
+            Event tip = tips.of(creator);
+            if (tip != null && tip.round() == round - 2 && creator != self && !tips.isForker(creator)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The self-parent, then every tip that is news since the last own event. */

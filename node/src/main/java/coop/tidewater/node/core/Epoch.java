@@ -238,6 +238,8 @@ final class Epoch implements Intake.Listener {
         coinFlips = graph.coinFlips();
         staleEvents = graph.staleEvents();
         for (OrderedRound round : graph.takeOrdered()) {
+            context.tally()
+                    .add(graph.highestRound() > round.round() + 2 ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
             vouching.ordered(round.events());
             chain.ordered(round);
             for (Event event : round.events()) {

@@ -6,6 +6,7 @@ package coop.tidewater.node.core;
  * @param eventMillis the time from one own event to the next, while anything waits to be ordered
  * @param eagerMillis the least such time, for an event that takes the round a whole step forward
  * @param heartbeatMillis that time when idle
+ * @param stragglerMillis how long a witness is held back for the last witnesses of the round before
  * @param pullDelayMillis how long a missing parent may still be on its way before it is asked for
  * @param uplinkBytesPerSecond what the node may send to its peers
  * @param sharesChecking whether it takes part in {@link Vouching}, or checks every signature itself
@@ -16,6 +17,7 @@ public record Pace(
         int eventMillis,
         int eagerMillis,
         int heartbeatMillis,
+        int stragglerMillis,
         int pullDelayMillis,
         long uplinkBytesPerSecond,
         boolean sharesChecking) {
@@ -35,7 +37,7 @@ public record Pace(
 
     public static Pace paper(int rosterSize, long uplinkBytesPerSecond) {
         int syncMillis = Math.min(100, 8 + rosterSize / 2);
-        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 200, uplinkBytesPerSecond, false);
+        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 0, 200, uplinkBytesPerSecond, false);
     }
 
     /** Every event costs every node a message and a signature check, so a larger network takes a slower pace. */
@@ -43,6 +45,6 @@ public record Pace(
         int eventMillis = (int) Math.max(25, 11 * Math.pow(rosterSize, 0.4));
         int heartbeatMillis = Math.max(500, 4 * eventMillis);
         return new Pace(
-                Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 30, uplinkBytesPerSecond, true);
+                Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 80, 30, uplinkBytesPerSecond, true);
     }
 }

@@ -15,6 +15,8 @@ public final class Tally {
         EVENTS_STALE,
         EVENTS_PRUNED,
         COIN_FLIPS,
+        ROUNDS_DECIDED,
+        ROUNDS_DECIDED_LATE,
         FORKERS_FOUND,
         ITEMS_CHECKED,
         ITEMS_CHECKED_LATE,
