@@ -32,7 +32,7 @@ public record Pace(
 
     /** The pace that nodes run at. */
     public static Pace standard(int rosterSize, long uplinkBytesPerSecond) {
-        return paper(rosterSize, uplinkBytesPerSecond);
+        return wide(rosterSize, uplinkBytesPerSecond);
     }
 
     public static Pace paper(int rosterSize, long uplinkBytesPerSecond) {

@@ -1,6 +1,5 @@
 package coop.tidewater.node.core;
 
-import coop.tidewater.hashgraph.Judges;
 import coop.tidewater.hashgraph.Memo;
 import coop.tidewater.hashgraph.Rules;
 import java.util.function.IntFunction;
@@ -11,7 +10,6 @@ import java.util.function.IntFunction;
  */
 public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo) {
     public static Settings standard(long uplinkBytesPerSecond) {
-        var rules = new Rules(Rules.STANDARD.depth(), Rules.STANDARD.coinPeriod(), Judges.ALL);
-        return new Settings(rules, size -> Pace.standard(size, uplinkBytesPerSecond), Memo.NONE);
+        return new Settings(Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond), Memo.NONE);
     }
 }
