@@ -96,7 +96,8 @@ final class RandomPlan {
                 dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),
                 uplink,
-                dice.chance(0.9));
+                dice.chance(0.9),
+                false);
     }
 
     private Topology topology() {
