@@ -96,8 +96,7 @@ final class RandomPlan {
                 dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),
                 uplink,
-                dice.chance(0.9),
-                false);
+                dice.chance(0.9));
     }
 
     private Topology topology() {

@@ -5,7 +5,6 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -37,7 +36,6 @@ final class Gossip {
     private final Hashgraph graph;
     private final Tips tips;
     private final Chain chain;
-    private final Uplink uplink;
     private final LongSupplier signedRound;
 
     /** Peers whose status for this epoch has arrived. */
@@ -55,7 +53,6 @@ final class Gossip {
         this.graph = parts.graph();
         this.tips = parts.tips();
         this.chain = parts.chain();
-        this.uplink = parts.outbox().uplink();
         this.signedRound = signedRound;
         this.statusTurn = context.random().nextInt(roster.size());
     }
@@ -67,26 +64,10 @@ final class Gossip {
                     .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                     .mapToInt(peer -> peer.id)
                     .toArray();
-            if (pace.relays() && own.payload().sizeBytes() > uplink.directBytesPerEvent()) {
-                relay(peers, Sketch.bare(own));
-            } else {
-                context.effects().broadcast(peers, Sketch.bare(own));
-            }
+            context.effects().broadcast(peers, Sketch.bare(own));
             if (vouch != null) {
                 context.effects().broadcast(peers, vouch);
             }
-        }
-    }
-
-    /** Peers at a like distance form a group, and a random one of each is its relay. */
-    private void relay(int[] peers, Sketch sketch) {
-        int groupSize = (int) Math.ceil(Math.sqrt(peers.length));
-        for (int from = 0; from < peers.length; from += groupSize) {
-            var group = new ArrayList<>(Arrays.stream(peers, from, Math.min(peers.length, from + groupSize))
-                    .boxed()
-                    .toList());
-            int relay = group.remove(context.random().nextInt(group.size()));
-            context.effects().send(relay, new Message.Relay(group, sketch));
         }
     }
 

@@ -9,7 +9,7 @@ public final class Limits {
     /** A creator's first events of a round may carry payload, and need no other reason. Later ones must help the round. */
     public static final int FREE_EVENTS_PER_ROUND = 24;
 
-    private static final int MIN_PAYLOAD_BYTES = 128 << 10;
+    private static final int MIN_PAYLOAD_BYTES = 32 << 10;
     private static final int ALL_PAYLOADS_BYTES = 4 << 20;
 
     private Limits() {}

@@ -18,7 +18,6 @@ public sealed interface Message
         permits Sketch,
                 Vouch,
                 Message.Pull,
-                Message.Relay,
                 Message.Status,
                 Message.Echo,
                 Message.Sync,
@@ -41,7 +40,6 @@ public sealed interface Message
     int SYNC = 11;
     int SYNC_DONE = 12;
     int VOUCH = 32;
-    int RELAY = 33;
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
@@ -51,9 +49,6 @@ public sealed interface Message
             case BARE_EVENT -> Sketch.decode(in, network, false);
             case WHOLE_EVENT -> Sketch.decode(in, network, true);
             case VOUCH -> Vouch.decode(in);
-            case RELAY ->
-                new Relay(
-                        in.list(Slot.MAX_CREATOR, list -> list.varint(Slot.MAX_CREATOR)), (Sketch) decode(in, network));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, Want::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
@@ -75,14 +70,6 @@ public sealed interface Message
     private static void encodeTips(long[] tips, Encoder out) {
         long topRound = Arrays.stream(tips).map(Slot::roundOf).max().orElse(0);
         SlotCodec.encode(tips, topRound, out.varint(topRound));
-    }
-
-    /** An event for the receiver, and for it to pass on to these peers. */
-    record Relay(List<Integer> peers, Sketch sketch) implements Message {
-        @Override
-        public void encode(Encoder out) {
-            sketch.encode(out.octet(RELAY).list(peers, (peer, list) -> list.varint(peer)));
-        }
     }
 
     /** Asks for missing events. A peer that lacks one says nothing. */

@@ -9,7 +9,6 @@ package coop.tidewater.node.core;
  * @param stragglerMillis how long a witness is held back for the last witnesses of the round before
  * @param pullDelayMillis how long a missing parent may still be on its way before it is asked for
  * @param uplinkBytesPerSecond what the node may send to its peers
- * @param relays whether a large event goes out through relays, in place of its items being handed on
  * @param sharesChecking whether it takes part in {@link Vouching}, or checks every signature itself
  */
 public record Pace(
@@ -21,8 +20,7 @@ public record Pace(
         int stragglerMillis,
         int pullDelayMillis,
         long uplinkBytesPerSecond,
-        boolean sharesChecking,
-        boolean relays) {
+        boolean sharesChecking) {
     public static final long TARGET_UPLINK_BYTES_PER_SECOND = 200_000_000 / Byte.SIZE;
 
     public enum Gossip {
@@ -39,7 +37,7 @@ public record Pace(
 
     public static Pace paper(int rosterSize, long uplinkBytesPerSecond) {
         int syncMillis = Math.min(100, 8 + rosterSize / 2);
-        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 0, 200, uplinkBytesPerSecond, false, false);
+        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 0, 200, uplinkBytesPerSecond, false);
     }
 
     /** Every event costs every node a message and a signature check, so a larger network takes a slower pace. */
@@ -47,15 +45,6 @@ public record Pace(
         int eventMillis = (int) Math.max(25, 11 * Math.pow(rosterSize, 0.4));
         int heartbeatMillis = Math.max(500, 4 * eventMillis);
         return new Pace(
-                Gossip.PUSH,
-                rosterSize,
-                eventMillis,
-                eventMillis,
-                heartbeatMillis,
-                80,
-                30,
-                uplinkBytesPerSecond,
-                true,
-                false);
+                Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 80, 30, uplinkBytesPerSecond, true);
     }
 }

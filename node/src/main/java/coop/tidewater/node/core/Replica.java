@@ -79,11 +79,6 @@ public final class Replica {
         switch (message) {
             case Sketch sketch -> epoch.receive(peer, sketch);
             case Vouch vouch -> epoch.vouching().receive(peer, vouch);
-            case Message.Relay relay -> {
-                context.effects()
-                        .broadcast(relay.peers().stream().mapToInt(id -> id).toArray(), relay.sketch());
-                epoch.receive(peer, relay.sketch());
-            }
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo -> context.peers().sawRoundTrip(peer, context.nowMillis() - echo.sentMillis());

@@ -23,7 +23,6 @@ final class Uplink {
     private final Allowance payloadBytes = new Allowance();
     private long linkBytesPerSecond;
     private int eventMillis;
-    private boolean relays;
     private double health = 1;
 
     Uplink(Context context) {
@@ -33,7 +32,6 @@ final class Uplink {
     void keep(Pace pace) {
         linkBytesPerSecond = pace.uplinkBytesPerSecond();
         eventMillis = pace.eventMillis();
-        relays = pace.relays();
     }
 
     int eventMillis() {
@@ -56,7 +54,7 @@ final class Uplink {
     }
 
     long comfortableBytesPerEvent() {
-        return bytesPerEvent((relays ? FULL_SHARE : COMFORTABLE_SHARE) * health);
+        return bytesPerEvent(COMFORTABLE_SHARE * health);
     }
 
     /** A node whose own events are late takes no parcels. */
@@ -82,15 +80,7 @@ final class Uplink {
     }
 
     private double bytesPerPeerPerSecond() {
-        int peers = Math.max(1, context.peers().seated().size());
-        return linkBytesPerSecond / (relays ? Math.sqrt(peers) : peers);
-    }
-
-    long directBytesPerEvent() {
-        return (long) (COMFORTABLE_SHARE
-                * linkBytesPerSecond
-                / Math.max(1, context.peers().seated().size())
-                * eventMillis
-                / 1000);
+        return (double) linkBytesPerSecond
+                / Math.max(1, context.peers().seated().size());
     }
 }
