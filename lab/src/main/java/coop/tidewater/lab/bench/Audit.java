@@ -146,13 +146,13 @@ final class Audit {
     }
 
     private List<Integer> honestNodes() {
-        return IntStream.range(0, stage.nodes().size())
+        return IntStream.range(0, stage.nodes())
                 .filter(stage.faults()::isHonest)
                 .boxed()
                 .toList();
     }
 
     private NodeClient client(int node) {
-        return stage.nodes().get(node);
+        return stage.connections().to(node);
     }
 }

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.check.Balances;
@@ -10,6 +9,7 @@ import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Outage;
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.load.Connections;
 import coop.tidewater.lab.load.Driver;
 import coop.tidewater.lab.load.Performance;
 import coop.tidewater.lab.load.RunClock;
@@ -70,9 +70,10 @@ final class ClientMachine implements AutoCloseable {
         transport = new Transport(
                 Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
-        List<NodeClient> nodes = endpoints.stream()
-                .map(endpoint -> transport.connect(endpoint.forClients(), verifier))
-                .toList();
+        var nodes = new Connections(
+                transport,
+                verifier,
+                endpoints.stream().map(Endpoint::forClients).toList());
         stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
         driver = new Driver(stage, history);
     }
@@ -145,10 +146,13 @@ final class ClientMachine implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> isReady(int node) {
-        return stage.nodes()
-                .get(node)
-                .read(new Query.OfAccount(0), 0)
-                .handle((reading, _) -> reading != null && reading.block().height() > 0)
+        return stage.connections().allTo(node).stream()
+                .map(connection -> connection
+                        .read(new Query.OfAccount(0), 0)
+                        .handle((reading, _) ->
+                                reading != null && reading.block().height() > 0))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+                .orElseThrow()
                 .completeOnTimeout(false, READY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 

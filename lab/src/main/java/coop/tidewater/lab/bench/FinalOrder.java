@@ -78,7 +78,8 @@ final class FinalOrder {
 
     /** Each from the next node, so that the order that is checked is not just one node's. */
     private CompletableFuture<Optional<List<Block>>> fetch(long height) {
-        return Audit.orEmpty(stage.nodes().get(nodes.get(turn++ % nodes.size())).blocks(height));
+        return Audit.orEmpty(
+                stage.connections().to(nodes.get(turn++ % nodes.size())).blocks(height));
     }
 
     private void follow(Block block) {

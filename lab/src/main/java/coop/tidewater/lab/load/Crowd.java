@@ -96,7 +96,7 @@ final class Crowd {
         if (random.nextDouble() < traffic.hostile().replay()) {
             receipted.draw().ifPresent(old -> {
                 tally.count("hostile: replay");
-                recorder.submit(old, random.nextInt(stage.nodes().size()));
+                recorder.submit(old, random.nextInt(stage.nodes()));
             });
         }
     }
@@ -177,7 +177,7 @@ final class Crowd {
     }
 
     private int otherNode(int node) {
-        return Shuffles.other(node, stage.nodes().size(), random);
+        return Shuffles.other(node, stage.nodes(), random);
     }
 
     private Traffic traffic(Due due) {

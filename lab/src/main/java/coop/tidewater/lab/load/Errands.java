@@ -26,7 +26,7 @@ final class Errands {
     Errands(Stage stage, Loop loop, Tally tally) {
         this.loop = loop;
         this.tally = tally;
-        nodes = stage.nodes().size();
+        nodes = stage.nodes();
         random = stage.workload().random("retries of share " + stage.share().index());
     }
 

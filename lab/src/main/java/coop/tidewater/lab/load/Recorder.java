@@ -140,6 +140,6 @@ final class Recorder {
     }
 
     private NodeClient client(int node) {
-        return stage.nodes().get(node);
+        return stage.connections().to(node);
     }
 }

@@ -1,0 +1,41 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The connections that a share's clients have between them. A node checks one connection's signatures on one thread at a
+ * time, so where a few nodes take all the load, each gets several. They are used in turn, a millisecond each, so that requests which
+ * fall due together still share a message.
+ */
+public final class Connections {
+    private static final int MIN_IN_ALL = 16;
+
+    private final List<List<NodeClient>> byNode;
+
+    public Connections(Transport transport, Verifier verifier, List<InetSocketAddress> nodes) {
+        int each = Math.ceilDiv(MIN_IN_ALL, nodes.size());
+        byNode = nodes.stream()
+                .map(address -> Stream.generate(() -> transport.connect(address, verifier))
+                        .limit(each)
+                        .toList())
+                .toList();
+    }
+
+    public int nodes() {
+        return byNode.size();
+    }
+
+    public NodeClient to(int node) {
+        List<NodeClient> all = allTo(node);
+        return all.get(Math.floorMod(System.nanoTime() / Driver.TURN.toNanos(), all.size()));
+    }
+
+    public List<NodeClient> allTo(int node) {
+        return byNode.get(node);
+    }
+}
