@@ -3,14 +3,17 @@ package coop.tidewater.cli;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The processes of a local network. They end with this one. */
@@ -19,6 +22,7 @@ final class NodeProcesses implements AutoCloseable {
     private static final int CORES = 2;
     private static final int LOG_LINES_SHOWN = 10;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -39,20 +43,30 @@ final class NodeProcesses implements AutoCloseable {
         return processes.get(id).pid();
     }
 
+    /** Once one node is serving, the others are waited for only briefly: one may have been voted out of the roster. */
     void awaitServing(Wallet.Network network) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
         try (var transport = new Transport(1)) {
-            for (int id = 0; id < processes.size(); id++) {
-                NodeClient node = transport.connect(network.nodes().get(id).resolve(), new Verifier(network.id()));
-                while (!isServing(node)) {
-                    requireAllAlive();
-                    if (System.nanoTime() - deadlineNanos > 0) {
-                        throw failure(id, "is still not serving");
-                    }
-                    Thread.sleep(POLL_INTERVAL);
-                }
+            var nodes = new ArrayList<NodeClient>();
+            for (Address address : network.nodes()) {
+                nodes.add(transport.connect(address.resolve(), new Verifier(network.id())));
             }
+            if (!await(START_TIMEOUT, () -> nodes.stream().anyMatch(NodeProcesses::isServing))) {
+                throw failure(0, "is still not serving");
+            }
+            await(STRAGGLER_TIMEOUT, () -> nodes.stream().allMatch(NodeProcesses::isServing));
         }
+    }
+
+    private boolean await(Duration timeout, BooleanSupplier condition) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            requireAllAlive();
+            if (condition.getAsBoolean()) {
+                return true;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return false;
     }
 
     private static boolean isServing(NodeClient node) {

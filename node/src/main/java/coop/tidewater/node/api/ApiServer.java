@@ -31,7 +31,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A node's door to its clients; docs/PROTOCOL.md describes it from the outside.
@@ -53,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("api-desk", true));
     private final ExecutorService readers =
             Executors.newFixedThreadPool(READER_THREADS, new DefaultThreadFactory("api-reader", true));
-    private final AtomicInteger connections = new AtomicInteger();
+    private final Doorway doorway = new Doorway();
 
     private final Ledger ledger;
     private final Desk desk;
@@ -74,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         this.reads = new Reads(ledger, host, heldReads, desk::size);
         this.pages = new Pages(ledger, host, registry);
-        this.metrics = new ApiMetrics(registry, connections::get, desk::size);
+        this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
         this.toIntake = new Lane.Destination(signaturePool, new Intake(ledger, host, reads, desk)::serve);
         // What is in memory is read on the I/O thread: to wake another would cost more than the read.
         this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
@@ -162,8 +161,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > Limits.MAX_CONNECTIONS) {
+        if (!doorway.admits(channel)) {
             channel.close();
             return;
         }

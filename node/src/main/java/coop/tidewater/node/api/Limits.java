@@ -28,10 +28,11 @@ final class Limits {
 
     static final int MAX_WAITERS_PER_ACTION = 16;
 
-    /** The last quarter of the room for actions, and for held reads, is kept for those with no more than this open. */
+    /** The last quarter of the room for connections, actions and held reads is kept for those with no more than this open. */
     static final int MODEST_PER_ACCOUNT = 16;
 
     static final int MODEST_PER_CONNECTION = 256;
+    static final int MODEST_PER_ADDRESS = 8;
 
     /** Reads that wait for the node to reach their minimum position. */
     static final int MAX_HELD_READS = 50_000;

@@ -1,0 +1,157 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class CommandsTest {
+    @TempDir
+    Path folder;
+
+    private record Result(int exitCode, String output) {}
+
+    private Result run(String wallet, String line) {
+        var output = new StringWriter();
+        var arguments = new ArrayList<>(List.of(line.replace("@", folder + "/").split(" ")));
+        arguments.add("--dir=" + folder.resolve(wallet));
+        var writer = new PrintWriter(output, true);
+        int exitCode = Commons.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        return new Result(exitCode, output.toString());
+    }
+
+    private String succeeds(String line) {
+        return succeeds("net", line);
+    }
+
+    private String succeeds(String wallet, String line) {
+        Result result = run(wallet, line);
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    private String fails(String line) {
+        Result result = run("net", line);
+        assertThat(result.exitCode()).as(result.output()).isOne();
+        return result.output();
+    }
+
+    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. */
+    private static int freePorts() {
+        while (true) {
+            try {
+                return Ports.claim(ThreadLocalRandom.current().nextInt(20_000, 30_000), 4)
+                        .api()
+                        .getFirst()
+                        .port();
+            } catch (CommandException taken) {
+                // Try others.
+            }
+        }
+    }
+
+    private Process up(int port) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process up = new ProcessBuilder(
+                        java,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Commons.class.getName(),
+                        "up",
+                        "--port=" + port,
+                        "--dir=" + folder.resolve("net"))
+                .redirectErrorStream(true)
+                .start();
+        var said = new ArrayList<String>();
+        assertThat(up.inputReader().lines().peek(said::add).anyMatch(line -> line.startsWith("Ctrl-C")))
+                .as("%s", said)
+                .isTrue();
+        return up;
+    }
+
+    private static void stop(Process up) throws InterruptedException {
+        List<ProcessHandle> nodes = up.children().toList();
+        up.destroy();
+        up.waitFor();
+        nodes.forEach(node -> node.onExit().join());
+    }
+
+    @Test
+    void aLocalNetworkDoesAllThatAMemberCanAskAndResumesOnOtherPorts() throws Exception {
+        int port = freePorts();
+        Process up = up(port);
+        try {
+            assertThat(fails("up --port " + port)).contains("port " + port + " cannot be used");
+            payments();
+            keysAndSpaces();
+        } finally {
+            stop(up);
+        }
+        assertThat(succeeds("verify @paid")).contains("Valid. Position 1: 0-98 pays 25 credits to 1-95: done.");
+        assertThat(fails("balance bob --timeout 1")).contains("cannot be reached");
+
+        up = up(freePorts());
+        try {
+            up.children().findFirst().orElseThrow().destroyForcibly();
+            succeeds("pay bob 1 --as alice");
+            assertThat(succeeds("balance bob")).contains("1,036 credits");
+        } finally {
+            stop(up);
+        }
+    }
+
+    private void payments() throws IOException {
+        succeeds("pay 1-95 25 --as alice --receipt @paid");
+        Files.writeString(folder.resolve("once"), succeeds("pay bob 10 --as alice --sign-only"));
+        assertThat(succeeds("send @once")).isEqualTo(succeeds("send @once"));
+        assertThat(fails("pay bob 5000 --as alice")).contains("NOT done", "too few credits");
+        assertThat(fails("pay 1-59 1 --as alice")).contains("mistyped");
+        assertThat(fails("verify @once")).contains("NOT valid");
+        assertThat(fails("verify @paid --network " + Hash.ZERO)).contains("NOT valid");
+    }
+
+    private void keysAndSpaces() {
+        succeeds("key new dana");
+        succeeds("key new dana2");
+        assertThat(fails("key new dana")).contains("already");
+        succeeds("enrol dana --as steward");
+        succeeds("key rotate dana2 --as dana");
+        assertThat(fails("space join 0 --as dana")).contains("has another key");
+        succeeds("space create Board --by-invitation --as bob");
+        succeeds("space invite 1 dana2 --as bob");
+        succeeds("space join 1 --as dana2");
+        succeeds("space role 1 dana2 moderator --as bob");
+        assertThat(succeeds("account dana2")).contains("moderator in space 1");
+        succeeds("space post 1 regretted --as dana2");
+        succeeds("space post 1 kept\u001b[2J --as dana2");
+        succeeds("space erase 0 --as dana2");
+        succeeds("space leave 1 --as dana2");
+        assertThat(succeeds("space read 1")).contains("kept", "erased").doesNotContain("regretted", "\u001b");
+    }
+
+    @Test
+    void everyCoopArrivesAtTheSameGenesis() {
+        IntStream.range(0, 4).forEach(id -> succeeds("" + id, "coop init --id " + id + " --address host" + id + ":1"));
+        String found = "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out ";
+
+        assertThat(succeeds(found + "@a @0/descriptor @1/descriptor @2/descriptor @3/descriptor"))
+                .isEqualTo(succeeds(found + "@b @3/descriptor @1/descriptor @0/descriptor @2/descriptor"));
+        assertThat(fails(found + "@c @0/descriptor @1/descriptor @2/descriptor @2/descriptor"))
+                .contains("same id, key or address");
+        assertThat(fails(found + "@c @0/descriptor @1/descriptor @2/descriptor @3/node/node.key"))
+                .contains("is not a descriptor");
+        assertThat(fails("coop configure @a --network " + Hash.ZERO)).contains("has the hash");
+    }
+}
