@@ -109,21 +109,11 @@ public final class Node implements AutoCloseable {
         var start =
                 new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
         announce(genesis, start, keys);
-        var replica = new Replica(start, settings(), notary, clock, effects);
+        var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking());
+ var replica = new Replica(start, settings, notary, clock, effects);
         new Metrics(registry).watch(effects, replica.tally(), ledger);
         mesh.start();
         loop.start(replica, mesh::flush);
-    }
-
-    private Settings settings() {
-        long uplink = config.uplinkBytesPerSecond();
-        Settings standard = Settings.standard(uplink);
-        IntFunction<Pace> pace = switch (config.gossip()) {
-            case STANDARD -> standard.pace();
-            case PAPER -> size -> Pace.paper(size, uplink);
-            case WIDE -> size -> Pace.wide(size, uplink);
-        };
-        return new Settings(standard.rules(), pace, standard.memo());
     }
 
     private void announce(Genesis genesis, Start start, NodeKeys keys) {

@@ -82,16 +82,14 @@ final class RandomPlan {
         long uplink = dice.chance(0.3)
                 ? Math.round(nodes * dice.scale(20_000, 200_000))
                 : Pace.TARGET_UPLINK_BYTES_PER_SECOND;
-        if (dice.chance(0.1) && nodes <= 13) {
-            return Pace.paper(nodes, uplink);
-        }
-        Pace wide = Pace.wide(nodes, uplink);
+        
+        Pace wide = Pace.standard(nodes);
         int eventMillis = (int) (wide.eventMillis() * dice.scale(nodes <= 13 ? 1 : 2, 4));
         return new Pace(
-                Pace.Gossip.PUSH,
+                
                 dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents(),
                 eventMillis,
-                dice.chance(0.5) ? eventMillis : eventMillis / 2,
+                
                 wide.heartbeatMillis(),
                 dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),

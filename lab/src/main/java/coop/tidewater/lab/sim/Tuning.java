@@ -12,15 +12,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The options that change what nodes are built with, for measuring trade-offs. Each applies to scenarios only. */
 final class Tuning {
-    enum Preset {
-        STANDARD,
-        WIDE,
-        PAPER
-    }
-
-    @Option(names = "--pace", description = "Tuning: the pace to start from: standard, wide or paper.")
-    Preset preset = Preset.STANDARD;
-
     @Option(
             names = "--set",
             paramLabel = "FIELD=VALUE",
@@ -38,16 +29,11 @@ final class Tuning {
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
     boolean isStandard() {
-        return preset == Preset.STANDARD && fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
+        return  fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
     }
 
     Pace pace(int rosterSize) {
-        long uplink = Pace.TARGET_UPLINK_BYTES_PER_SECOND;
-        Pace pace = switch (preset) {
-            case STANDARD -> Pace.standard(rosterSize, uplink);
-            case WIDE -> Pace.wide(rosterSize, uplink);
-            case PAPER -> Pace.paper(rosterSize, uplink);
-        };
+        Pace pace = Pace.standard(rosterSize);
         if (fields.isEmpty()) {
             return pace;
         }

@@ -33,18 +33,11 @@ public record NodeConfig(
         Optional<InetAddress> dialFrom,
         Map<Integer, Address> detours,
         int uplinkMegabits,
-        Gossip gossip,
+        boolean sharesChecking,
         int clockOffsetMillis) {
     public static final int DEFAULT_UPLINK_MEGABITS = 200;
 
     private static final String DETOUR = "dial.";
-
-    /** Which {@link coop.tidewater.node.core.Pace} to run at. All but the first are for comparison. */
-    public enum Gossip {
-        STANDARD,
-        PAPER,
-        WIDE
-    }
 
     public static NodeConfig read(Path file) {
         var settings = new Settings(file);
@@ -59,7 +52,7 @@ public record NodeConfig(
                 settings.optional("dial-from", InetAddress::ofLiteral),
                 detoursIn(settings),
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
-                settings.optional("gossip", NodeConfig::gossipCalled).orElse(Gossip.STANDARD),
+                settings.optional("checking", NodeConfig::isShared).orElse(true),
                 settings.optional("clock-offset-millis", wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE))
                         .orElse(0));
         settings.rejectUnread();
@@ -88,10 +81,10 @@ public record NodeConfig(
         return detours;
     }
 
-    private static Gossip gossipCalled(String name) {
-        if (!name.matches("standard|paper|wide")) {
-            throw new IllegalArgumentException(name + " is not one of standard, paper and wide");
+    private static boolean isShared(String checking) {
+        if (!checking.matches("shared|all")) {
+            throw new IllegalArgumentException(checking + " is not one of shared and all");
         }
-        return Gossip.valueOf(name.toUpperCase(Locale.ROOT));
+        return checking.equals("shared");
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes this node's events: it decides when, and on which parents. */
 final class Author {
-    /** How often to look again whether an event would be of use. */
+    /** How often to look whether the stragglers have come. */
     private static final int LOOK_MILLIS = 5;
 
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
@@ -50,8 +50,7 @@ final class Author {
     private long busyUntilRound;
     private long awaitedRound;
     private long awaitedUntilMillis;
-    private int endorsed;
-    private int partner = -1;
+    
 
     Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
         this.context = parts.context();
@@ -83,11 +82,6 @@ final class Author {
         busyUntilRound = Math.max(busyUntilRound, round + BUSY_ROUNDS);
     }
 
-    /** In the paper's gossip, the end of a sync is the moment for an event, and the partner its other parent. */
-    void syncedWith(int creator) {
-        partner = creator;
-    }
-
     /** An event under this node's key has been admitted, which the node did not just make or read from its log. */
     void sawOwn(EventRef own) {
         if (!gate.isPassed()) {
@@ -111,48 +105,31 @@ final class Author {
         }
         boolean isBusy = graph.decidedRound() < busyUntilRound || outbox.hasPayload() || !gate.isPassed();
         boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
-        long earliest =
-                createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eagerMillis() : pace.heartbeatMillis());
-        if (pace.gossip() == Pace.Gossip.SYNC && !isCrawling) {
-            if (partner >= 0) {
-                createIfOfUse(true, isCurrent);
-            }
-            partner = -1;
-            return Long.MAX_VALUE;
+        long dueMillis = Math.max(
+                lookMillis,
+                createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eventMillis() : pace.heartbeatMillis()));
+        if (now < dueMillis) {
+            return dueMillis;
         }
-        if (now >= earliest && now >= lookMillis) {
-            boolean isDue = now >= createdMillis + pace.eventMillis();
-            createIfOfUse(isDue, isCurrent);
-            lookMillis = now
-                    + (unsynced == null && isDue && now >= awaitedUntilMillis
-                            ? pace.eventMillis() / 4 + 1
-                            : LOOK_MILLIS);
-        }
-        return unsynced != null ? Long.MAX_VALUE : Math.max(earliest, lookMillis);
+        createIfOfUse(isCurrent);
+        lookMillis = now + (now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
+        return lookMillis;
     }
 
-    private void createIfOfUse(boolean isDue, boolean isCurrent) {
+    private void createIfOfUse(boolean isCurrent) {
         Event selfParent = newest == null ? null : graph.find(newest);
         boolean isFree = newest == null || newest.index() + 1 < Limits.FREE_EVENTS_PER_ROUND;
         List<EventRef> parents = parents(selfParent, isFree ? pace.maxOtherParents() : roster.size());
         Draft draft = graph.draft(self, parents);
         boolean advances = draft.round() > round();
+        int index = advances || newest == null ? 0 : newest.index() + 1;
         // Without its self-parent an event could endorse differently, unless their rounds are two apart.
         boolean isSound = selfParent != null || newest == null || draft.round() >= round() + 2;
-        // A stall must stop the graph, but no event that would help the round may be held back.
-        boolean isOfUse = isFree || advances || draft.endorsesMore();
-        boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
-        int index = advances || newest == null ? 0 : newest.index() + 1;
         boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
-        if (isSound
-                && isOfUse
-                && isValid
-                && (isDue || isStep)
-                && !(advances && awaitsStragglers(draft.round()))
-                && gate.admits(draft.round())) {
-            endorsed = draft.endorsed();
-            boolean mayCarry =
-                    isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
+        // A stall must stop the graph, but no event that would help the round may be held back.
+        boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
+        if (isSound && isValid && isOfUse && gate.admits(draft.round())) {
+            boolean mayCarry = isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);
         }
     }
@@ -187,7 +164,7 @@ final class Author {
             }
         }
         if (parents.size() > maxOthers) {
-            parents.sort(Comparator.comparingLong(tip -> tip.creator() == partner ? -2 : namedSlots[tip.creator()]));
+            parents.sort(Comparator.comparingLong(tip ->  namedSlots[tip.creator()]));
             parents = new ArrayList<>(parents.subList(0, maxOthers));
             parents.sort(Comparator.comparingInt(EventRef::creator));
         }

@@ -161,16 +161,6 @@ final class Epoch implements Intake.Listener {
         gossip.serve(peer, pull);
     }
 
-    void serve(int peer, Message.Sync sync) {
-        gossip.serve(peer, sync);
-    }
-
-    void syncedWith(int peer) {
-        if (gossip.syncedWith(peer) && author != null) {
-            author.syncedWith(roster.creatorOf(peer));
-        }
-    }
-
     private void publish(Event own) {
         gossip.push(own, vouching.takeVouch());
         vouching.justMade(own);

@@ -25,11 +25,6 @@ final class Gossip {
     private static final int SERVED_AT_ONCE_BYTES = 1 << 20;
     private static final int EVENT_OVERHEAD_BYTES = 200;
 
-    private static final int MAX_OPEN_SYNCS = 6;
-
-    /** A sync that takes longer no longer counts as open. It is never repeated: that would only lengthen the queue. */
-    private static final int SYNC_PATIENCE_MILLIS = 250;
-
     private final Context context;
     private final Roster roster;
     private final Pace pace;
@@ -41,10 +36,10 @@ final class Gossip {
     /** Peers whose status for this epoch has arrived. */
     private final BitSet heard = new BitSet();
 
-    private final Map<Integer, Long> openSyncs = new HashMap<>();
+    
     private long statusMillis;
     private int statusTurn;
-    private long syncMillis;
+    
 
     Gossip(Epoch.Parts parts, LongSupplier signedRound) {
         this.context = parts.context();
@@ -59,16 +54,14 @@ final class Gossip {
 
     /** The farthest peers go first, so that the upload and the journey overlap. */
     void push(Event own, @Nullable Vouch vouch) {
-        if (pace.gossip() == Pace.Gossip.PUSH) {
+        
             int[] peers = context.peers().seated().stream()
                     .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                     .mapToInt(peer -> peer.id)
                     .toArray();
             context.effects().broadcast(peers, Sketch.bare(own));
             if (vouch != null) {
-                context.effects().broadcast(peers, vouch);
-            }
-        }
+                context.effects().broadcast(peers, vouch); }
     }
 
     void sendStatus(int peer) {
@@ -108,7 +101,7 @@ final class Gossip {
 
     void greet(int peer) {
         heard.clear(peer);
-        openSyncs.remove(peer);
+        
         sendStatus(peer);
     }
 
@@ -131,7 +124,7 @@ final class Gossip {
     private boolean send(int peer, Event event, boolean isWhole) {
         Allowance served = context.peers().get(peer).servedBytes;
         double perSecond =
-                SERVED_SHARE * pace.uplinkBytesPerSecond() / (pace.gossip() == Pace.Gossip.SYNC ? 1 : roster.size());
+                SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
         if (served.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES) <= 0) {
             return false;
         }
@@ -143,67 +136,16 @@ final class Gossip {
         return true;
     }
 
-    /** Sends all that lies beyond the peer's tips, parents first. */
-    void serve(int peer, Message.Sync sync) {
-        if (sync.epoch() == roster.epoch()) {
-            var theirs = new long[roster.size()];
-            Arrays.fill(theirs, -1);
-            Arrays.stream(sync.tips())
-                    .filter(slot -> Slot.creatorOf(slot) < theirs.length)
-                    .forEach(slot -> theirs[Slot.creatorOf(slot)] = slot);
-            long fromRound = Long.MAX_VALUE;
-            for (int creator = 0; creator < theirs.length; creator++) {
-                if (theirs[creator] < tips.slotOf(creator)) {
-                    fromRound = Math.min(fromRound, Slot.roundOf(Math.max(0, theirs[creator])));
-                }
-            }
-            sendBeyond(peer, theirs, Math.max(fromRound, graph.floor()));
-        }
-        context.effects().send(peer, new Message.SyncDone());
-    }
-
-    private void sendBeyond(int peer, long[] theirTips, long fromRound) {
-        // Old tips alone do not show that: a peer that has followed blocks all the way still has them.
-        boolean isFarBehind = Arrays.stream(theirTips).allMatch(slot -> Slot.roundOf(Math.max(0, slot)) < graph.floor())
-                && chain.certified().height() - context.peers().get(peer).height > CatchUp.MAX_CURRENT_LAG_BLOCKS;
-        for (long round = fromRound; round <= graph.highestRound() && !isFarBehind; round++) {
-            for (Event event : graph.eventsOf(round)) {
-                if (event.ref().packedSlot() > theirTips[event.creator()] && !send(peer, event, false)) {
-                    return;
-                }
-            }
-        }
-    }
-
-    boolean syncedWith(int peer) {
-        return openSyncs.remove(peer) != null;
-    }
-
+    /** Sends the next peer its status, if that is due. */
     long tick() {
-        long now = context.nowMillis();
         List<Peer> seated = context.peers().seated();
-        if (now >= statusMillis && !seated.isEmpty()) {
-            statusTurn = (statusTurn + 1) % seated.size();
-            sendStatus(seated.get(statusTurn).id);
-        }
-        if (now >= statusMillis) {
-            statusMillis = now + STATUS_MILLIS;
-        }
-        return pace.gossip() == Pace.Gossip.SYNC ? Math.min(statusMillis, startSync(now)) : statusMillis;
-    }
-
-    private long startSync(long now) {
-        if (now >= syncMillis) {
-            syncMillis = now + pace.eventMillis();
-            long open = openSyncs.values().stream()
-                    .filter(startedMillis -> now - startedMillis < SYNC_PATIENCE_MILLIS)
-                    .count();
-            Peer partner = context.peers().choose(peer -> !openSyncs.containsKey(peer.id), _ -> 0);
-            if (partner != null && open < MAX_OPEN_SYNCS) {
-                openSyncs.put(partner.id, now);
-                context.effects().send(partner.id, new Message.Sync(roster.epoch(), tips.slots()));
+        if (context.nowMillis() >= statusMillis) {
+            statusMillis = context.nowMillis() + STATUS_MILLIS;
+            if (!seated.isEmpty()) {
+                statusTurn = (statusTurn + 1) % seated.size();
+                sendStatus(seated.get(statusTurn).id);
             }
         }
-        return syncMillis;
+        return statusMillis;
     }
 }

@@ -20,8 +20,7 @@ public sealed interface Message
                 Message.Pull,
                 Message.Status,
                 Message.Echo,
-                Message.Sync,
-                Message.SyncDone,
+                
                 Message.Parcel,
                 Message.Declined,
                 Message.Share,
@@ -37,9 +36,7 @@ public sealed interface Message
     int SHARE = 8;
     int FETCH = 9;
     int BLOCKS = 10;
-    int SYNC = 11;
-    int SYNC_DONE = 12;
-    int VOUCH = 32;
+    int VOUCH = 11;
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
@@ -57,8 +54,7 @@ public sealed interface Message
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
             case FETCH -> new Fetch(in.varint(), in.varint());
             case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
-            case SYNC -> new Sync(in.varint(), decodeTips(in));
-            case SYNC_DONE -> new SyncDone();
+            
             default -> throw new MalformedException("unknown kind of message");
         };
     }
@@ -124,21 +120,6 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             out.octet(ECHO).varint(sentMillis);
-        }
-    }
-
-    /** Asks for every event beyond these tips. */
-    record Sync(long epoch, long[] tips) implements Message {
-        @Override
-        public void encode(Encoder out) {
-            encodeTips(tips, out.octet(SYNC).varint(epoch));
-        }
-    }
-
-    record SyncDone() implements Message {
-        @Override
-        public void encode(Encoder out) {
-            out.octet(SYNC_DONE);
         }
     }
 

@@ -3,8 +3,8 @@ package coop.tidewater.node.core;
 /**
  * How eagerly a node gossips. Nodes may differ in all of this and still agree.
  *
+ * @param maxOtherParents the whole roster, except in simulations that want votes to split
  * @param eventMillis the time from one own event to the next, while anything waits to be ordered
- * @param eagerMillis the least such time, for an event that takes the round a whole step forward
  * @param heartbeatMillis that time when idle
  * @param stragglerMillis how long a witness is held back for the last witnesses of the round before
  * @param pullDelayMillis how long a missing parent may still be on its way before it is asked for
@@ -12,10 +12,8 @@ package coop.tidewater.node.core;
  * @param sharesChecking whether it takes part in {@link Vouching}, or checks every signature itself
  */
 public record Pace(
-        Gossip gossip,
         int maxOtherParents,
         int eventMillis,
-        int eagerMillis,
         int heartbeatMillis,
         int stragglerMillis,
         int pullDelayMillis,
@@ -23,28 +21,18 @@ public record Pace(
         boolean sharesChecking) {
     public static final long TARGET_UPLINK_BYTES_PER_SECOND = 200_000_000 / Byte.SIZE;
 
-    public enum Gossip {
-        /** The paper's: fetch what a random peer has, then make an event that says so. */
-        SYNC,
-        /** Send each own event to every peer. */
-        PUSH
+    private static final int MIN_EVENT_MILLIS = 25;
+    private static final int MIN_HEARTBEAT_MILLIS = 500;
+    private static final int STRAGGLER_MILLIS = 80;
+    private static final int PULL_DELAY_MILLIS = 30;
+
+    /** Every event costs every node a message and a signature check, so 300 nodes take 107 ms where four take 25. */
+    public static Pace standard(int rosterSize, long uplinkBytesPerSecond, boolean sharesChecking) {
+        int eventMillis = (int) Math.max(MIN_EVENT_MILLIS, 11 * Math.pow(rosterSize, 0.4));
+        return new Pace(rosterSize, eventMillis, Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis), Math.min(STRAGGLER_MILLIS, 2 * eventMillis), PULL_DELAY_MILLIS, uplinkBytesPerSecond, sharesChecking);
     }
 
-    /** The pace that nodes run at. */
-    public static Pace standard(int rosterSize, long uplinkBytesPerSecond) {
-        return wide(rosterSize, uplinkBytesPerSecond);
-    }
-
-    public static Pace paper(int rosterSize, long uplinkBytesPerSecond) {
-        int syncMillis = Math.min(100, 8 + rosterSize / 2);
-        return new Pace(Gossip.SYNC, 1, syncMillis, syncMillis, syncMillis, 0, 200, uplinkBytesPerSecond, false);
-    }
-
-    /** Every event costs every node a message and a signature check, so a larger network takes a slower pace. */
-    public static Pace wide(int rosterSize, long uplinkBytesPerSecond) {
-        int eventMillis = (int) Math.max(25, 11 * Math.pow(rosterSize, 0.4));
-        int heartbeatMillis = Math.max(500, 4 * eventMillis);
-        return new Pace(
-                Gossip.PUSH, rosterSize, eventMillis, eventMillis, heartbeatMillis, 80, 30, uplinkBytesPerSecond, true);
+    public static Pace standard(int rosterSize) {
+        return standard(rosterSize, TARGET_UPLINK_BYTES_PER_SECOND, true);
     }
 }

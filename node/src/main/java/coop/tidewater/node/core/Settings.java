@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
  * @param pace for a roster of a given size
  */
 public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo) {
-    public static Settings standard(long uplinkBytesPerSecond) {
-        return new Settings(Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond), Memo.NONE);
+    public static Settings standard(long uplinkBytesPerSecond, boolean sharesChecking) {
+        return new Settings(Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking), Memo.NONE);
     }
 }

@@ -184,7 +184,7 @@ class MeshTest {
                     Optional.empty(),
                     Map.of(),
                     1,
-                    NodeConfig.Gossip.STANDARD,
+                    true,
                     0);
             mesh = new Mesh(config, keys.nodeKey(), NETWORK, roster, this);
             mesh.start();
