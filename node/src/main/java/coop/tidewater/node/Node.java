@@ -12,7 +12,6 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.core.Clock;
-import coop.tidewater.node.core.Pace;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Settings;
 import coop.tidewater.node.core.Start;
@@ -30,7 +29,6 @@ import java.security.SecureRandom;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 
 /**
  * A running node: the {@link Replica}, and the threads that give it sockets, disks and a clock.
@@ -110,7 +108,7 @@ public final class Node implements AutoCloseable {
                 new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
         announce(genesis, start, keys);
         var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking());
- var replica = new Replica(start, settings, notary, clock, effects);
+        var replica = new Replica(start, settings, notary, clock, effects);
         new Metrics(registry).watch(effects, replica.tally(), ledger);
         mesh.start();
         loop.start(replica, mesh::flush);

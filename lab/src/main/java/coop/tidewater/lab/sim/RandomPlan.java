@@ -82,14 +82,12 @@ final class RandomPlan {
         long uplink = dice.chance(0.3)
                 ? Math.round(nodes * dice.scale(20_000, 200_000))
                 : Pace.TARGET_UPLINK_BYTES_PER_SECOND;
-        
+
         Pace wide = Pace.standard(nodes);
         int eventMillis = (int) (wide.eventMillis() * dice.scale(nodes <= 13 ? 1 : 2, 4));
         return new Pace(
-                
                 dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents(),
                 eventMillis,
-                
                 wide.heartbeatMillis(),
                 dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),

@@ -29,7 +29,7 @@ final class Tuning {
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
     boolean isStandard() {
-        return  fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
+        return fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
     }
 
     Pace pace(int rosterSize) {

@@ -50,7 +50,6 @@ final class Author {
     private long busyUntilRound;
     private long awaitedRound;
     private long awaitedUntilMillis;
-    
 
     Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
         this.context = parts.context();
@@ -129,7 +128,8 @@ final class Author {
         // A stall must stop the graph, but no event that would help the round may be held back.
         boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
         if (isSound && isValid && isOfUse && gate.admits(draft.round())) {
-            boolean mayCarry = isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
+            boolean mayCarry =
+                    isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);
         }
     }
@@ -164,7 +164,7 @@ final class Author {
             }
         }
         if (parents.size() > maxOthers) {
-            parents.sort(Comparator.comparingLong(tip ->  namedSlots[tip.creator()]));
+            parents.sort(Comparator.comparingLong(tip -> namedSlots[tip.creator()]));
             parents = new ArrayList<>(parents.subList(0, maxOthers));
             parents.sort(Comparator.comparingInt(EventRef::creator));
         }

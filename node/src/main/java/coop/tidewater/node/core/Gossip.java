@@ -5,12 +5,9 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +33,8 @@ final class Gossip {
     /** Peers whose status for this epoch has arrived. */
     private final BitSet heard = new BitSet();
 
-    
     private long statusMillis;
     private int statusTurn;
-    
 
     Gossip(Epoch.Parts parts, LongSupplier signedRound) {
         this.context = parts.context();
@@ -54,14 +49,15 @@ final class Gossip {
 
     /** The farthest peers go first, so that the upload and the journey overlap. */
     void push(Event own, @Nullable Vouch vouch) {
-        
-            int[] peers = context.peers().seated().stream()
-                    .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
-                    .mapToInt(peer -> peer.id)
-                    .toArray();
-            context.effects().broadcast(peers, Sketch.bare(own));
-            if (vouch != null) {
-                context.effects().broadcast(peers, vouch); }
+
+        int[] peers = context.peers().seated().stream()
+                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
+                .mapToInt(peer -> peer.id)
+                .toArray();
+        context.effects().broadcast(peers, Sketch.bare(own));
+        if (vouch != null) {
+            context.effects().broadcast(peers, vouch);
+        }
     }
 
     void sendStatus(int peer) {
@@ -101,7 +97,7 @@ final class Gossip {
 
     void greet(int peer) {
         heard.clear(peer);
-        
+
         sendStatus(peer);
     }
 
@@ -123,8 +119,7 @@ final class Gossip {
 
     private boolean send(int peer, Event event, boolean isWhole) {
         Allowance served = context.peers().get(peer).servedBytes;
-        double perSecond =
-                SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
+        double perSecond = SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
         if (served.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES) <= 0) {
             return false;
         }

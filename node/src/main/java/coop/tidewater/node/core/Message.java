@@ -20,7 +20,6 @@ public sealed interface Message
                 Message.Pull,
                 Message.Status,
                 Message.Echo,
-                
                 Message.Parcel,
                 Message.Declined,
                 Message.Share,
@@ -54,7 +53,7 @@ public sealed interface Message
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
             case FETCH -> new Fetch(in.varint(), in.varint());
             case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
-            
+
             default -> throw new MalformedException("unknown kind of message");
         };
     }

@@ -29,7 +29,14 @@ public record Pace(
     /** Every event costs every node a message and a signature check, so 300 nodes take 107 ms where four take 25. */
     public static Pace standard(int rosterSize, long uplinkBytesPerSecond, boolean sharesChecking) {
         int eventMillis = (int) Math.max(MIN_EVENT_MILLIS, 11 * Math.pow(rosterSize, 0.4));
-        return new Pace(rosterSize, eventMillis, Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis), Math.min(STRAGGLER_MILLIS, 2 * eventMillis), PULL_DELAY_MILLIS, uplinkBytesPerSecond, sharesChecking);
+        return new Pace(
+                rosterSize,
+                eventMillis,
+                Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis),
+                Math.min(STRAGGLER_MILLIS, 2 * eventMillis),
+                PULL_DELAY_MILLIS,
+                uplinkBytesPerSecond,
+                sharesChecking);
     }
 
     public static Pace standard(int rosterSize) {

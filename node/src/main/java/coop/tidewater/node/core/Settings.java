@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
  */
 public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo) {
     public static Settings standard(long uplinkBytesPerSecond, boolean sharesChecking) {
-        return new Settings(Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking), Memo.NONE);
+        return new Settings(
+                Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking), Memo.NONE);
     }
 }
