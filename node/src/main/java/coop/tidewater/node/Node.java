@@ -12,6 +12,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Effects;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Settings;
 import coop.tidewater.node.core.Start;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     private final NodeConfig config;
+    private final Tap tap;
     private final Threads threads = new Threads();
     private final Clock clock;
     private final ReplicaLoop loop;
@@ -51,11 +53,12 @@ public final class Node implements AutoCloseable {
     /** The newest first, which is the order of closing. */
     private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
 
-    private Node(NodeConfig config) {
+    private Node(NodeConfig config, Tap tap) {
+        this.tap = tap;
         this.config = config;
         this.clock = new SystemClock(config.clockOffsetMillis());
-        this.loop = new ReplicaLoop(threads, clock);
-        this.host = new ReplicaHost(config.id(), loop, threads);
+        this.loop = new ReplicaLoop(threads, clock, tap);
+        this.host = tap.host(new ReplicaHost(config.id(), loop, threads));
     }
 
     /**
@@ -63,7 +66,11 @@ public final class Node implements AutoCloseable {
      * @throws SetupException if it cannot start, in which case nothing is left open
      */
     public static Node start(NodeConfig config, boolean isRestored) {
-        var node = new Node(config);
+        return start(config, isRestored, Tap.NONE);
+    }
+
+    public static Node start(NodeConfig config, boolean isRestored, Tap tap) {
+        var node = new Node(config, tap);
         try {
             node.assemble(config.readGenesis(), NodeKeys.read(config.keyFile()), isRestored);
             return node;
@@ -108,7 +115,8 @@ public final class Node implements AutoCloseable {
                 new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
         announce(genesis, start, keys);
         var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking());
-        var replica = new Replica(start, settings, notary, clock, effects);
+        Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
+        var replica = new Replica(start, settings, notary, clock, tapped);
         new Metrics(registry).watch(effects, replica.tally(), ledger);
         mesh.start();
         loop.start(replica, mesh::flush);

@@ -13,16 +13,21 @@ public final class NodeProcess {
 
     /** How a local network starts its nodes, with a configuration file. People use {@code commons node}. */
     public static void main(String[] arguments) {
-        Long parent = Long.getLong("commons.parent");
-        if (parent != null) {
-            ProcessHandle.of(parent)
-                    .ifPresentOrElse(process -> process.onExit().thenRun(() -> System.exit(0)), () -> System.exit(0));
-        }
+        endWithParent();
         try {
             run(Path.of(arguments[0]), false);
         } catch (SetupException e) {
             System.err.println("error: " + e.getMessage());
             System.exit(1);
+        }
+    }
+
+    /** So that a local network leaves no process behind, however it ends. */
+    public static void endWithParent() {
+        Long parent = Long.getLong("commons.parent");
+        if (parent != null) {
+            ProcessHandle.of(parent)
+                    .ifPresentOrElse(process -> process.onExit().thenRun(() -> System.exit(0)), () -> System.exit(0));
         }
     }
 

@@ -23,11 +23,13 @@ final class ReplicaLoop implements Mesh.Listener {
     private final BlockingQueue<Consumer<Replica>> inputs = new LinkedBlockingQueue<>();
     private final Threads threads;
     private final Clock clock;
+    private final Tap tap;
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
     private long progressDueMillis;
 
-    ReplicaLoop(Threads threads, Clock clock) {
+    ReplicaLoop(Threads threads, Clock clock, Tap tap) {
+        this.tap = tap;
         this.threads = threads;
         this.clock = clock;
     }
@@ -100,7 +102,7 @@ final class ReplicaLoop implements Mesh.Listener {
     @Override
     public void received(int peer, Message message, Runnable handled) {
         post(replica -> {
-            replica.receive(peer, message);
+            tap.receive(replica, peer, message);
             handled.run();
         });
     }

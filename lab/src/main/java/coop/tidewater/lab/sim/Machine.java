@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
@@ -95,6 +96,10 @@ final class Machine implements Clock {
     @Override
     public long wallMillis() {
         return world.genesis().timeMillis() + nowMillis() + clockOffsetMillis;
+    }
+
+    Optional<NodeProcess> process() {
+        return Optional.ofNullable(process);
     }
 
     Optional<Progress> progress() {

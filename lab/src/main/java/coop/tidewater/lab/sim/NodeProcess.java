@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.time.Agenda;
@@ -43,6 +44,7 @@ final class NodeProcess implements Effects, Port.Listener {
     private boolean isTickSet;
     private long timerMicros = Micros.NEVER;
     private long applierFreeMicros;
+    private long withheldMark;
 
     NodeProcess(World world, Machine machine) {
         this.world = world;
@@ -74,14 +76,24 @@ final class NodeProcess implements Effects, Port.Listener {
         return replica;
     }
 
+    Roster roster() {
+        return roster;
+    }
+
+    void smuggle(List<Item> items) {
+        later(0, () -> replica.screened(new Message.Parcel(0, List.of()), items));
+    }
+
     void kill() {
         isAlive = false;
         scribe.interrupt();
     }
 
     void serve(Consumer<Desk> request) {
-        request.accept(desk);
-        tickSoon();
+        if (!machine.middleman().ignoresClients()) {
+            request.accept(desk);
+            tickSoon();
+        }
     }
 
     private void later(long delayMicros, Runnable work) {
@@ -94,6 +106,9 @@ final class NodeProcess implements Effects, Port.Listener {
 
     private void tendLinks() {
         machine.port().tend();
+        if (withheldMark > 0) {
+            sync(withheldMark);
+        }
         later(TEND_MICROS, this::tendLinks);
     }
 
@@ -178,12 +193,16 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void log(Event event) {
+        machine.middleman().logged(event);
         scribe.append(event, event.creator() == roster.creatorOf(machine.id()));
     }
 
     @Override
     public void sync(long mark) {
-        scribe.sync(mark);
+        withheldMark = machine.middleman().gagsReplica() ? mark : 0;
+        if (withheldMark == 0) {
+            scribe.sync(mark);
+        }
     }
 
     /** Checking overlaps with the rounds that ordering takes, so it delays only this node's vouch. */

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import java.util.List;
 import java.util.function.Function;
@@ -101,10 +103,10 @@ sealed interface Trouble {
     }
 
     /** The nodes' messages pass through a middleman. From then on the nodes no longer count as honest. */
-    record Lie(List<Integer> nodes, Function<Machine, Middleman> liar) implements Trouble {
+    record Lie(List<Integer> nodes, Function<Insider, Middleman> liar) implements Trouble {
         @Override
         public void begin(World world) {
-            world.machines(nodes).forEach(machine -> machine.corrupt(liar.apply(machine)));
+            world.machines(nodes).forEach(machine -> machine.corrupt(liar.apply(new Mole(world, machine))));
         }
 
         @Override

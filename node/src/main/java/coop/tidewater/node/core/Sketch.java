@@ -86,8 +86,7 @@ public final class Sketch implements Message {
     }
 
     /** The event, if the sketch came whole. */
-    @Nullable
-    Event wholeEvent() {
+    public @Nullable Event wholeEvent() {
         return isWhole ? event : null;
     }
 

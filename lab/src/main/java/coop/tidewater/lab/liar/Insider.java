@@ -1,0 +1,51 @@
+package coop.tidewater.lab.liar;
+
+import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Settings;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** What a liar has of the node that it has taken over. */
+public interface Insider {
+    Hash network();
+
+    /** The id of the node's seat. */
+    int self();
+
+    Roster roster();
+
+    Settings settings();
+
+    Clock clock();
+
+    RandomGenerator random();
+
+    Signature sign(Hash event);
+
+    /** Straight to the link, past the middleman. */
+    void send(int peer, Message message);
+
+    /** Has the replica put these in its next event, unchecked. */
+    void smuggle(List<Item> items);
+
+    default boolean isOwn(EventRef event) {
+        return event.creator() == roster().creatorOf(self());
+    }
+
+    default Event sign(Slot slot, List<EventRef> parents, long timeMillis, Payload payload) {
+        return Event.create(network(), roster().epoch(), slot, parents, timeMillis, payload, this::sign);
+    }
+
+    default void sendToAll(Message message) {
+        roster().seats().stream().filter(seat -> seat.id() != self()).forEach(seat -> send(seat.id(), message));
+    }
+}

@@ -1,0 +1,193 @@
+package coop.tidewater.lab.liar;
+
+import coop.tidewater.node.Node;
+import coop.tidewater.node.NodeProcess;
+import coop.tidewater.node.Tap;
+import coop.tidewater.node.api.Host;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Effects;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Settings;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A real node in a process of its own, which behaves until it is given an {@link Order}. */
+public final class LyingNode implements Tap, Insider {
+    private static final int POLL_MILLIS = 50;
+
+    private final SigningKey key;
+    private final RandomGenerator random = new SplittableRandom();
+    private volatile Middleman middleman = Middleman.NONE;
+    private @Nullable Parts parts;
+    private @Nullable Roster roster;
+    private boolean hasLied;
+    private long withheldMark;
+
+    public LyingNode(NodeConfig config) {
+        key = NodeKeys.read(config.keyFile()).nodeKey();
+    }
+
+    /** Turns {@link NodeFolder#command} into the command for a node that can lie. */
+    public static List<String> command(List<String> honest) {
+        return honest.stream()
+                .map(word -> word.equals(NodeProcess.class.getName()) ? LyingNode.class.getName() : word)
+                .toList();
+    }
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        Path configFile = Path.of(arguments[0]).toAbsolutePath();
+        var folder = new NodeFolder(Objects.requireNonNull(configFile.getParent()));
+        NodeConfig config = NodeConfig.read(configFile);
+        var liar = new LyingNode(config);
+        NodeProcess.endWithParent();
+        Node.start(config, false, liar);
+        for (Optional<Order> obeyed = Optional.empty(); ; Thread.sleep(POLL_MILLIS)) {
+            Optional<Order> order = Order.of(folder);
+            if (!order.equals(obeyed)) {
+                liar.obey(order);
+                obeyed = order;
+            }
+        }
+    }
+
+    public void obey(Optional<Order> order) {
+        parts().post().accept(_ -> {
+            hasLied |= order.isPresent();
+            middleman = order.map(given -> Middleman.of(given.lie(), given.gang(), this))
+                    .orElse(Middleman.NONE);
+            if (withheldMark > 0 && !middleman.gagsReplica()) {
+                parts().effects().sync(withheldMark);
+                withheldMark = 0;
+            }
+        });
+    }
+
+    @Override
+    public Effects effects(Parts real) {
+        parts = real;
+        roster = real.start().roster();
+        return (Effects) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Effects.class},
+                (_, method, arguments) ->
+                        intercepts(method.getName(), arguments) ? null : method.invoke(real.effects(), arguments));
+    }
+
+    /** False for an effect that is to be carried out as it is. */
+    private boolean intercepts(String effect, Object[] arguments) {
+        switch (effect) {
+            case "send" -> middleman.outgoing((int) arguments[0], (Message) arguments[1], this::send);
+            case "broadcast" -> {
+                for (int peer : (int[]) arguments[0]) {
+                    middleman.outgoing(peer, (Message) arguments[1], this::send);
+                }
+            }
+            case "log" -> middleman.logged((Event) arguments[0]);
+            case "enter" -> roster = (Roster) arguments[0];
+            case "sync" -> withheldMark = middleman.gagsReplica() ? (long) arguments[0] : 0;
+            default -> {}
+        }
+        return switch (effect) {
+            case "send", "broadcast" -> true;
+            case "sync" -> middleman.gagsReplica();
+            // The replica comes to see the forks that were made in its name, and would stop.
+            case "halt" -> hasLied;
+            default -> false;
+        };
+    }
+
+    @Override
+    public void receive(Replica replica, int peer, Message message) {
+        middleman.incoming(peer, message, replica::receive);
+    }
+
+    @Override
+    public Host host(Host real) {
+        return new Host() {
+            @Override
+            public NodeStatus status() {
+                return real.status();
+            }
+
+            @Override
+            public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+                if (!middleman.ignoresClients()) {
+                    real.submit(actions, refused);
+                }
+            }
+
+            @Override
+            public void settle(List<Item> actions) {
+                real.settle(actions);
+            }
+        };
+    }
+
+    private Parts parts() {
+        return Objects.requireNonNull(parts);
+    }
+
+    @Override
+    public Hash network() {
+        return parts().start().network();
+    }
+
+    @Override
+    public int self() {
+        return parts().start().self();
+    }
+
+    @Override
+    public Roster roster() {
+        return Objects.requireNonNull(roster);
+    }
+
+    @Override
+    public Settings settings() {
+        return parts().settings();
+    }
+
+    @Override
+    public Clock clock() {
+        return parts().clock();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Signature sign(Hash event) {
+        return key.sign(event.bytes());
+    }
+
+    @Override
+    public void send(int peer, Message message) {
+        parts().effects().send(peer, message);
+    }
+
+    @Override
+    public void smuggle(List<Item> items) {
+        parts().post().accept(replica -> replica.screened(new Message.Parcel(0, List.of()), items));
+    }
+}

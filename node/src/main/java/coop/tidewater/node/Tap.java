@@ -1,0 +1,33 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.api.Host;
+import coop.tidewater.node.core.Clock;
+import coop.tidewater.node.core.Effects;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Settings;
+import coop.tidewater.node.core.Start;
+import java.util.function.Consumer;
+
+/** Lets a program that embeds a node stand between its replica and the world. A node on its own has none. */
+public interface Tap {
+    Tap NONE = new Tap() {};
+
+    /** @param post runs an input on the replica's thread */
+    record Parts(Start start, Settings settings, Clock clock, Effects effects, Consumer<Consumer<Replica>> post) {}
+
+    /** The effects that the replica is to be given. */
+    default Effects effects(Parts real) {
+        return real.effects();
+    }
+
+    /** Called on the replica's thread. */
+    default void receive(Replica replica, int peer, Message message) {
+        replica.receive(peer, message);
+    }
+
+    /** What the API is to be given. */
+    default Host host(Host real) {
+        return real;
+    }
+}
