@@ -126,7 +126,10 @@ final class Gate {
     private boolean hasStoodStill() {
         if (graph.highestRound() > stillRound) {
             stillRound = graph.highestRound();
-            stillSinceMillis = context.nowMillis();
+            // The first few nodes to resume can reach H + 1 by themselves, so that round is no sign of life.
+            if (stillRound != safeRound - SAFE_ROUNDS_AHEAD + 1) {
+                stillSinceMillis = context.nowMillis();
+            }
         }
         return hasEnoughAnswers() && context.nowMillis() - stillSinceMillis >= STANDSTILL_MILLIS;
     }
