@@ -1,0 +1,62 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Executions that broke a draft of the design or of the code. lab/mutants shows that each fails without its defence. */
+class ExecutionsTest {
+    /** Afterwards no single event can advance the round, so events that only endorse more must be allowed. */
+    @Test
+    void case4AHalfAndHalfPartitionUsesUpTheFreeEventsAndHeals() {
+        var seconds = new ArrayList<Chronicle.Second>();
+        Result result = new Script(6)
+                .during(4, 24, new Trouble.Partition(List.of(0, 1, 2), List.of(3, 4, 5), false))
+                .run(26, seconds::add);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(seconds.get(22).eventsHeld())
+                .as("the free events were used up, and the graph had stopped")
+                .isGreaterThan(seconds.get(3).eventsHeld())
+                .isEqualTo(seconds.get(19).eventsHeld());
+        assertThat(seconds.getLast().round()).isGreaterThan(seconds.get(22).round());
+    }
+
+    /** The first to resume finish a round among themselves, which must not make the others wait all over again. */
+    @Test
+    void everyNodeLosesPowerAgainAndAgain() {
+        var script = new Script(4);
+        for (int outage = 1; outage <= 5; outage++) {
+            script.during(4.1 * outage, 4.1 * outage + 0.2, new Trouble.Crash(List.of(0, 1, 2, 3), true));
+        }
+        Result result = script.run(22);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.STARTS_FROM_DISK)).isGreaterThan(4 * 4);
+        assertThat(result.counts().of("power_losses_with_unsynced_events")).isPositive();
+        assertThat(result.counts().of("power_losses_with_unsynced_blocks")).isPositive();
+    }
+
+    @Test
+    void aNodeWhoseEventsAreWithheldIsPulledFromOthers() {
+        var withholder = new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (peer != 1 || !(message instanceof Sketch)) {
+                    links.pass(peer, message);
+                }
+            }
+        };
+        Result result = new Script(4)
+                .during(3, 8, new Trouble.Lie(List.of(0), _ -> withholder))
+                .run(8);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.EVENTS_PULLED)).isGreaterThan(100);
+    }
+}

@@ -1,0 +1,47 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.core.Tally;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+class RandomSeedsTest {
+    private static Result run(long seed) {
+        return Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1);
+    }
+
+    @Test
+    void theFirstSeedsKeepEveryPromiseAndRunTheRarePaths() {
+        var counts = new Counts();
+        for (long seed = 1; seed <= 48; seed++) {
+            Result result = run(seed);
+            assertThat(result.violations())
+                    .as("./commons sim --first-seed %d --seeds 1", seed)
+                    .isEmpty();
+            counts.add(result.counts());
+        }
+        assertThat(List.of(
+                        Tally.Mark.COIN_FLIPS,
+                        Tally.Mark.EVENTS_STALE,
+                        Tally.Mark.EVENTS_PRUNED,
+                        Tally.Mark.EVENTS_PULLED,
+                        Tally.Mark.EVENTS_PULLED_WHOLE,
+                        Tally.Mark.ITEMS_HANDED_ON,
+                        Tally.Mark.ITEMS_SENT_AGAIN,
+                        Tally.Mark.BLOCKS_FETCHED,
+                        Tally.Mark.STARTS_AHEAD))
+                .allMatch(mark -> counts.of(mark) > 0);
+    }
+
+    @Test
+    void aSeedRepeatsExactly() {
+        for (long seed = 1; seed <= 3; seed++) {
+            Result first = run(seed);
+            Result second = run(seed);
+            assertThat(second.lastBlock()).isEqualTo(first.lastBlock());
+            assertThat(second.counts().byName()).isEqualTo(first.counts().byName());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.sim.net.Topology;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.node.core.Pace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Builds a small plan by hand: the real ledger, the target's sites, a light load, and only the troubles that are named. */
+final class Script {
+    private static final String WORKLOAD = """
+            {"name": "script", "seed": 1, "members": 40, "spaces": 4, "coops": 4, "coop_skew": 0, "state_gb": 0,
+             "mix": {"transfer": 0.8, "post": 0.2}, "senders": 40, "post_bytes": {"median": 120, "p99": 1100},
+             "zipf": {"senders": 0, "recipients": 0, "spaces": 0, "entry_nodes": 0}, "home_share": 0,
+             "reads_per_action": 0, "old_reads": 0, "confirm": 0.1, "hostile": {},
+             "retry": {"after": 2, "fanout": 2, "give_up": 3600},
+             "phases": [{"seconds": %s, "rate": 50}], "batches": [], "faults": []}
+            """;
+
+    private final int nodes;
+    private final List<Plan.Spell> spells = new ArrayList<>();
+
+    Script(int nodes) {
+        this.nodes = nodes;
+    }
+
+    Script during(double fromSeconds, double untilSeconds, Trouble trouble) {
+        spells.add(new Plan.Spell(Micros.ofSeconds(fromSeconds), Micros.ofSeconds(untilSeconds), trouble));
+        return this;
+    }
+
+    Result run(int seconds) {
+        return run(seconds, _ -> {});
+    }
+
+    Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
+        var population = new Population(Workload.parse(WORKLOAD.formatted(seconds)), nodes);
+        var plan = new Plan(
+                1, population, Rules.STANDARD, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0);
+        return Simulation.run(plan, 1, onlooker);
+    }
+}
