@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
