@@ -56,7 +56,7 @@ public final class Node implements AutoCloseable {
     private Node(NodeConfig config, Tap tap) {
         this.tap = tap;
         this.config = config;
-        this.clock = new SystemClock(config.clockOffsetMillis());
+        this.clock = tap.clock(new SystemClock(config.clockOffsetMillis()));
         this.loop = new ReplicaLoop(threads, clock, tap);
         this.host = tap.host(new ReplicaHost(config.id(), loop, threads));
     }

@@ -16,6 +16,10 @@ public interface Tap {
     /** @param post runs an input on the replica's thread */
     record Parts(Start start, Settings settings, Clock clock, Effects effects, Consumer<Consumer<Replica>> post) {}
 
+    default Clock clock(Clock real) {
+        return real;
+    }
+
     /** The effects that the replica is to be given. */
     default Effects effects(Parts real) {
         return real.effects();

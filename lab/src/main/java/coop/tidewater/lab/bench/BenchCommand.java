@@ -6,7 +6,6 @@ import coop.tidewater.lab.load.Performance;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.load.Share;
 import coop.tidewater.lab.report.ShareRecord;
-import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
@@ -99,8 +98,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis)
             throws InterruptedException, ExecutionException {
-        try (var clients =
-                new ClientMachine(plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress)) {
+        try (var clients = new ClientMachine(
+                        plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress);
+                var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
             List<Integer> unready = clients.awaitNodes(() ->
                     Instant.now().isAfter(deadline) || !findings.violations().isEmpty());
@@ -109,40 +109,23 @@ public final class BenchCommand implements Callable<Integer> {
             }
             RunClock clock = RunClock.startingAt(Instant.now().plus(COUNTDOWN));
             Timeline timeline = Timeline.of(plan);
-            FutureTask<Double> faults = new FutureTask<>(() -> inflict(timeline, network, clock));
+            var faults = new FutureTask<>(() -> saboteur.follow(timeline, clock));
             Thread.ofPlatform().name("faults").daemon().start(faults);
             try {
                 output.progress("running for %.0f s".formatted(plan.workload().seconds()));
                 Performance performance = clients.drive(clock);
-                return clients.check(performance, timeline.outages(faults.get() + SETTLING_SECONDS, 0));
+                Saboteur.Deeds deeds = faults.get();
+                deeds.operatorsReceipts().forEach(clients::alsoHold);
+                return clients.check(performance, timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0));
             } finally {
                 faults.cancel(true);
             }
         }
     }
 
-    /** Takes each step when it is due, and returns the latest that any was done, in seconds. */
-    private double inflict(Timeline timeline, LocalNetwork network, RunClock clock)
-            throws IOException, InterruptedException {
-        double lateSeconds = 0;
-        for (Timeline.Step step : timeline.steps()) {
-            clock.sleepUntil(step.seconds());
-            network.take(step);
-            lateSeconds = Math.max(lateSeconds, clock.seconds() - step.seconds());
-            output.progress("%.0f s: %s".formatted(step.seconds(), step));
-        }
-        return lateSeconds;
-    }
-
     private void requireSupported(Plan plan) {
         if (realNodes != null) {
             throw new WorkloadException("--real-nodes is not supported yet: every node is a real process");
-        }
-        for (Fault fault : plan.workload().faults()) {
-            if (!LocalNetwork.canInflict(fault.effect())) {
-                throw new WorkloadException("the fault " + fault.name()
-                        + " is not supported yet: only kill, pause, partition and slow are");
-            }
         }
     }
 

@@ -8,6 +8,7 @@ import coop.tidewater.lab.check.History;
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Outage;
+import coop.tidewater.lab.check.Placement;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.load.Connections;
 import coop.tidewater.lab.load.Driver;
@@ -22,6 +23,7 @@ import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +119,12 @@ final class ClientMachine implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Adds a receipt that another client got to those that are checked against the final order. */
+    void alsoHold(Receipt receipt) {
+        int entry = history.sent(receipt.actionId(), History.Nature.MAY_BE_REJECTED, Double.NaN);
+        history.receipted(entry, Placement.of(receipt.position(), receipt.outcome()), Double.NaN);
     }
 
     ShareRecord check(Performance performance, List<Outage> outages) throws InterruptedException {

@@ -110,7 +110,7 @@ final class FleetDriveCommand implements Callable<Integer> {
 
     private static void requireSupported(Plan plan) {
         for (Fault fault : plan.workload().faults()) {
-            if (fault.lies() || fault.effect() instanceof Fault.Leave) {
+            if (fault.effect() instanceof Fault.Leave) {
                 throw new WorkloadException("the fault " + fault.name() + " is not supported on separate machines yet");
             }
         }

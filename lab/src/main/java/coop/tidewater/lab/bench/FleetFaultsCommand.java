@@ -1,6 +1,7 @@
 package coop.tidewater.lab.bench;
 
 import java.io.PrintWriter;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,7 +11,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "faults",
         description = "Prints what is to be done to which nodes, and how many seconds after the start.",
-        footer = "On separate machines that is up to you. 'fleet drive' takes it that you keep to this list.")
+        footer =
+                "On separate machines that is up to you, except that 'fleet node' acts out lies and clocks. 'fleet drive' takes it that you keep to this list.")
 final class FleetFaultsCommand implements Runnable {
     @Spec
     private CommandSpec command;
@@ -26,7 +28,7 @@ final class FleetFaultsCommand implements Runnable {
             out.println(String.join(
                     " ",
                     String.valueOf(step.seconds()),
-                    step.begins() ? "begin" : "end",
+                    step.moment().name().toLowerCase(Locale.ROOT),
                     step.strike().fault().name(),
                     nodes));
         }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NetworkFolder;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Option;
                 "The same command restarts it. Its keys derive from the workload's seed: never use it for a real network.")
 final class FleetNodeCommand implements Callable<Integer> {
     private static final String LOCK = "founding.lock";
+    private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
     @Mixin
     private PlanOptions planOptions;
@@ -60,9 +64,18 @@ final class FleetNodeCommand implements Callable<Integer> {
     @Option(names = "--found-only", description = "Prints the network's id instead of running the node.")
     private boolean foundsOnly;
 
+    @Option(
+            names = "--start-at",
+            paramLabel = "SECONDS",
+            description =
+                    "As for 'fleet drive'; lies and false clocks are timed from then. It may also be written to DIR/start-at later.")
+    private @Nullable Long startEpochSeconds;
+
+    private record Launch(List<String> command, Part part) {}
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<String> command = prepare();
+        Launch launch = prepare();
         if (foundsOnly) {
             System.out.println(Genesis.fromBytes(Files.readAllBytes(new NetworkFolder(folder).genesisFile()))
                     .hash());
@@ -70,13 +83,42 @@ final class FleetNodeCommand implements Callable<Integer> {
         }
         // Founding held every member's key. The node is about to need that memory.
         System.gc();
-        Process node = new ProcessBuilder(command).inheritIO().start();
+        Process node = new ProcessBuilder(launch.command()).inheritIO().start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::destroyForcibly));
+        if (!launch.part().steps().isEmpty()) {
+            Thread.ofPlatform().name("part").daemon().start(() -> direct(launch.part(), node));
+        }
         return node.waitFor();
     }
 
-    /** Returns the node's command. */
-    private List<String> prepare() throws IOException {
+    /** A node that cannot be given its cues is stopped, or the run would seem to have had faults that it had not. */
+    private void direct(Part part, Process node) {
+        try {
+            RunClock clock = RunClock.startingAt(Instant.ofEpochSecond(awaitStart()));
+            for (Timeline.Step step : part.steps()) {
+                clock.sleepUntil(step.seconds());
+                Part.cue(step, new NetworkFolder(folder).node(index));
+                System.err.printf("%.0f s: %s%n", step.seconds(), step);
+            }
+        } catch (IOException | InterruptedException | NumberFormatException failure) {
+            System.err.println("cannot follow the workload's faults: " + failure);
+            node.destroyForcibly();
+        }
+    }
+
+    private long awaitStart() throws IOException, InterruptedException {
+        if (startEpochSeconds != null) {
+            return startEpochSeconds;
+        }
+        Path file = folder.resolve("start-at");
+        System.err.println("this node has faults to act out, and waits for the time of the start in " + file);
+        while (!Files.exists(file) || Files.size(file) == 0) {
+            Thread.sleep(POLL_PERIOD);
+        }
+        return Long.parseLong(Files.readString(file).strip());
+    }
+
+    private Launch prepare() throws IOException {
         Plan plan = planOptions.plan();
         if (index < 0 || index >= plan.nodes()) {
             throw new WorkloadException("--index must be from 0 to " + (plan.nodes() - 1));
@@ -109,10 +151,12 @@ final class FleetNodeCommand implements Callable<Integer> {
                         Hosts.listening(hosts.api(index)),
                         Hosts.listening(hosts.peer(index)),
                         nodeOptions.settings());
-        return nodeOptions.command(
+        Part part = Part.of(plan, index);
+        List<String> honest = nodeOptions.command(
                 network.node(index),
                 nodeOptions.heapMegabytes(plan, here.size()),
                 Cores.shared(here.size()).perNode());
+        return new Launch(part.command(honest), part);
     }
 
     private void found(Plan plan, List<Integer> here, List<Address> peers) throws IOException {

@@ -39,6 +39,16 @@ final class Founder {
                 "bench seed %d node %d".formatted(plan.workload().seed(), node));
     }
 
+    /** For a node that is admitted again: others for each {@code admission} of the run. */
+    NodeKeys keysOf(int node, int admission) {
+        return NodeKeys.fromPhrase(
+                "bench seed %d node %d admission %d".formatted(plan.workload().seed(), node, admission));
+    }
+
+    SigningKey operatorKeyOf(int node) {
+        return SigningKey.fromSeed(cast.secret("operator", node));
+    }
+
     Genesis found(Path foundingState, List<Address> peerAddresses) throws IOException {
         cast.deriveKeys(Share.WHOLE);
         try (Founding founding = Founding.inFolder(foundingState, FOUNDING_MILLIS)) {
@@ -82,12 +92,7 @@ final class Founder {
 
     private Roster roster(List<Address> peerAddresses) {
         List<Seat> seats = IntStream.range(0, plan.nodes())
-                .mapToObj(node -> keysOf(node)
-                        .seat(
-                                node,
-                                SigningKey.fromSeed(cast.secret("operator", node))
-                                        .publicKey(),
-                                peerAddresses.get(node)))
+                .mapToObj(node -> keysOf(node).seat(node, operatorKeyOf(node).publicKey(), peerAddresses.get(node)))
                 .toList();
         return new Roster(0, seats);
     }

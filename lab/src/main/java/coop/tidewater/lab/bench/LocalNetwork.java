@@ -1,5 +1,6 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.lab.wan.Conditions;
 import coop.tidewater.lab.wan.Proxy;
 import coop.tidewater.lab.workload.Fault;
@@ -35,7 +36,11 @@ final class LocalNetwork implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 
-    Genesis found(NodeOptions options, Cores cores, Consumer<String> onCrash) throws IOException {
+    Genesis found(NodeOptions options, Cores cores, Consumer<String> onCrash) throws IOException, InterruptedException {
+        // First, because it may turn out to be impossible here.
+        boolean losesPower =
+                plan.workload().faults().stream().anyMatch(fault -> fault.effect() instanceof Fault.PowerLoss);
+        Path shim = losesPower ? VolatileDisk.buildShim(scratch.path()) : null;
         List<Address> ports = Ports.free(2 * plan.nodes());
         List<Address> peerAddresses = ports.subList(0, plan.nodes());
         NetworkFolder folder = new NetworkFolder(scratch.path());
@@ -48,7 +53,10 @@ final class LocalNetwork implements AutoCloseable {
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             List<String> command = new ArrayList<>(cores.prefix(node));
             command.addAll(options.command(home, options.heapMegabytes(plan, plan.nodes()), cores.perNode()));
-            nodes.add(new LocalNode(home, command, onCrash));
+            nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
+            if (shim != null && suffers(node, Fault.PowerLoss.class)) {
+                nodes.getLast().noteSyncs(shim);
+            }
             boolean isSlowed = suffers(node, Fault.Slow.class);
             endpoints.add(
                     new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
@@ -66,29 +74,12 @@ final class LocalNetwork implements AutoCloseable {
         return endpoints;
     }
 
-    /** Whether {@link #take} can bring this about. */
-    static boolean canInflict(Fault.Effect effect) {
-        return effect instanceof Fault.Kill
-                || effect instanceof Fault.Pause
-                || effect instanceof Fault.Partition
-                || effect instanceof Fault.Slow;
+    List<LocalNode> nodes() {
+        return nodes;
     }
 
-    void take(Timeline.Step step) throws IOException {
+    void impose(Timeline.Step step) {
         proxy.impose(step.conditions(wide));
-        for (int number : step.strike().nodes()) {
-            LocalNode node = nodes.get(number);
-            switch (step.strike().fault().effect()) {
-                case Fault.Kill _ when step.begins() -> node.kill();
-                case Fault.Kill _ -> node.start();
-                case Fault.Pause _ when step.begins() -> node.pause(scratch);
-                case Fault.Pause _ -> node.resume();
-                case Fault.Partition _, Fault.Slow _ -> {}
-                default ->
-                    throw new IllegalArgumentException(
-                            "cannot inflict " + step.strike().fault().name());
-            }
-        }
     }
 
     double proxyTickP99Millis() {

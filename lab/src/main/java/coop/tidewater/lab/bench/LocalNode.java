@@ -1,10 +1,16 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.disk.Backup;
+import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +21,15 @@ final class LocalNode {
     private final NodeFolder folder;
     private final List<String> command;
     private final Consumer<String> onCrash;
+    private final Scratch scratch;
+    private Optional<VolatileDisk> volatileDisk = Optional.empty();
     private @Nullable Process process;
+    private boolean isPaused;
     private boolean isRetired;
 
     /** @param onCrash told if the process ends without having been killed from here */
-    LocalNode(NodeFolder folder, List<String> command, Consumer<String> onCrash) {
+    LocalNode(NodeFolder folder, List<String> command, Scratch scratch, Consumer<String> onCrash) {
+        this.scratch = scratch;
         this.folder = folder;
         this.command = command;
         this.onCrash = onCrash;
@@ -29,9 +39,17 @@ final class LocalNode {
         return folder;
     }
 
+    /** Call it before the first start, if the node is ever to {@link #losePower}. */
+    synchronized void noteSyncs(Path shim) throws IOException {
+        volatileDisk = Optional.of(new VolatileDisk(folder.data(), shim));
+    }
+
     synchronized void start() throws IOException {
-        if (!isRetired) {
-            process = new ProcessBuilder(command)
+        if (!isRetired && process == null) {
+            List<String> words = new ArrayList<>(command);
+            volatileDisk.ifPresent(disk -> words.addAll(0, disk.commandPrefix()));
+            isPaused = false;
+            process = new ProcessBuilder(words)
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(folder.outputFile().toFile()))
@@ -59,17 +77,54 @@ final class LocalNode {
         kill();
     }
 
-    synchronized void pause(Scratch scratch) throws IOException {
+    synchronized void pause() throws IOException {
         if (process != null) {
             scratch.thawAtTheEnd(process.pid());
             Shell.run("sh", "-c", "kill -STOP " + process.pid());
+            isPaused = true;
         }
     }
 
     synchronized void resume() throws IOException {
         if (process != null) {
             Shell.run("sh", "-c", "kill -CONT " + process.pid());
+            isPaused = false;
         }
+    }
+
+    /** Kills it, and returns how many bytes of its files had not been synced. */
+    long losePower() throws IOException {
+        kill();
+        return volatileDisk.orElseThrow().losePower();
+    }
+
+    synchronized Backup backUp() throws IOException {
+        boolean wasPaused = isPaused;
+        pause();
+        Backup backup = new Backup(folder.data());
+        if (!wasPaused) {
+            resume();
+        }
+        backup.finish();
+        return backup;
+    }
+
+    /** The node is not told that its disk is old. */
+    void startOn(Backup backup) throws IOException {
+        backup.restore();
+        startOnNewDisk();
+    }
+
+    void startOnEmptyDisk() throws IOException {
+        Folders.delete(folder.data());
+        startOnNewDisk();
+    }
+
+    private void startOnNewDisk() throws IOException {
+        if (volatileDisk.isPresent()) {
+            volatileDisk.get().syncAll();
+        }
+        start();
     }
 
     List<String> log() {

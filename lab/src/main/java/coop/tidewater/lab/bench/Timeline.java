@@ -12,13 +12,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The beginnings and ends of a plan's faults, in order. */
 record Timeline(int nodes, List<Step> steps) {
 
+    enum Moment {
+        /** When the disk is copied on which an {@code old_disk} will restart. */
+        BACKUP,
+        BEGIN,
+        END
+    }
+
     /** @param inForce the faults that hold once this step is taken */
-    record Step(double seconds, Strike strike, boolean begins, List<Strike> inForce) {
+    record Step(double seconds, Strike strike, Moment moment, List<Strike> inForce) {
         Conditions conditions(boolean wide) {
             Map<Integer, Slowdown> slowed = new HashMap<>();
             List<Set<Integer>> partitions = new ArrayList<>();
@@ -34,8 +42,9 @@ record Timeline(int nodes, List<Step> steps) {
             return new Conditions(wide, Map.copyOf(slowed), List.copyOf(partitions));
         }
 
-        boolean leavesSupermajorityOf(int nodes) {
-            Set<Integer> down = new HashSet<>();
+        /** @param unseated nodes that are not in the roster */
+        boolean leavesSupermajorityOf(int nodes, Set<Integer> unseated) {
+            Set<Integer> down = new HashSet<>(unseated);
             for (Strike held : inForce) {
                 switch (held.fault().effect()) {
                     case Fault.Kill _, Fault.PowerLoss _, Fault.Pause _, Fault.OldDisk _, Fault.Wipe _ ->
@@ -43,19 +52,28 @@ record Timeline(int nodes, List<Step> steps) {
                     default -> {}
                 }
             }
-            return 3 * conditions(false).largestConnected(nodes, down) > 2 * nodes;
+            return 3 * conditions(false).largestConnected(nodes, down) > 2 * (nodes - unseated.size());
         }
 
         @Override
         public String toString() {
-            return "%s of nodes %s %s".formatted(strike.fault().name(), strike.nodes(), begins ? "begins" : "ends");
+            String what = switch (moment) {
+                case BACKUP -> "has its disks copied";
+                case BEGIN -> "begins";
+                case END -> "ends";
+            };
+            return "%s of nodes %s %s".formatted(strike.fault().name(), strike.nodes(), what);
         }
     }
 
-    private record Edge(double seconds, Strike strike, boolean begins) {
+    private record Edge(double seconds, Strike strike, Moment moment) {
         /** At one instant, faults end before others begin, since they may share nodes; but none ends before it has begun. */
         int rank() {
-            return begins ? 1 : strike.fault().forSeconds() > 0 ? 0 : 2;
+            return switch (moment) {
+                case BACKUP -> -1;
+                case BEGIN -> 1;
+                case END -> strike.fault().forSeconds() > 0 ? 0 : 2;
+            };
         }
     }
 
@@ -63,19 +81,22 @@ record Timeline(int nodes, List<Step> steps) {
         List<Edge> edges = plan.faults().strikes().stream()
                 .filter(strike -> !strike.nodes().isEmpty())
                 .flatMap(strike -> Stream.of(
-                        new Edge(strike.fault().atSeconds(), strike, true),
-                        new Edge(strike.fault().endSeconds(), strike, false)))
+                        new Edge(strike.fault().atSeconds() / 2, strike, Moment.BACKUP),
+                        new Edge(strike.fault().atSeconds(), strike, Moment.BEGIN),
+                        new Edge(strike.fault().endSeconds(), strike, Moment.END)))
+                .filter(edge ->
+                        edge.moment() != Moment.BACKUP || edge.strike().fault().effect() instanceof Fault.OldDisk)
                 .sorted(Comparator.comparingDouble(Edge::seconds).thenComparingInt(Edge::rank))
                 .toList();
         List<Step> steps = new ArrayList<>();
         List<Strike> inForce = new ArrayList<>();
         for (Edge edge : edges) {
-            if (edge.begins()) {
+            if (edge.moment() == Moment.BEGIN) {
                 inForce.add(edge.strike());
-            } else {
+            } else if (edge.moment() == Moment.END) {
                 inForce.remove(edge.strike());
             }
-            steps.add(new Step(edge.seconds(), edge.strike(), edge.begins(), List.copyOf(inForce)));
+            steps.add(new Step(edge.seconds(), edge.strike(), edge.moment(), List.copyOf(inForce)));
         }
         return new Timeline(plan.nodes(), steps);
     }
@@ -85,7 +106,8 @@ record Timeline(int nodes, List<Step> steps) {
         List<Outage> outages = new ArrayList<>();
         Step first = null;
         for (Step step : steps) {
-            boolean canOrder = step.leavesSupermajorityOf(nodes);
+            boolean canOrder = step.leavesSupermajorityOf(nodes, Set.of())
+                    || step.leavesSupermajorityOf(nodes, mayBeUnseatedAt(step));
             if (first == null && !canOrder) {
                 first = step;
             } else if (first != null && canOrder) {
@@ -94,5 +116,18 @@ record Timeline(int nodes, List<Step> steps) {
             }
         }
         return outages;
+    }
+
+    /** Nodes that were to leave, and liars, who may have been suspended. A smaller roster needs fewer nodes. */
+    private Set<Integer> mayBeUnseatedAt(Step now) {
+        Stream<Strike> lies = steps.stream()
+                .filter(step -> step.seconds() <= now.seconds())
+                .map(Step::strike)
+                .filter(strike -> strike.fault().lies());
+        Stream<Strike> leaves =
+                now.inForce().stream().filter(strike -> strike.fault().effect() instanceof Fault.Leave);
+        return Stream.concat(lies, leaves)
+                .flatMap(strike -> strike.nodes().stream())
+                .collect(Collectors.toSet());
     }
 }

@@ -13,6 +13,7 @@ import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Settings;
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -26,17 +27,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A real node in a process of its own, which behaves until it is given an {@link Order}. */
+/** A real node in a process of its own, which behaves until it is given an {@link Order} or a {@link FalseClock}. */
 public final class LyingNode implements Tap, Insider {
     private static final int POLL_MILLIS = 50;
 
     private final SigningKey key;
     private final RandomGenerator random = new SplittableRandom();
     private volatile Middleman middleman = Middleman.NONE;
+    private volatile Optional<Order> obeyed = Optional.empty();
+    private final FalseClock clock = new FalseClock();
     private @Nullable Parts parts;
     private @Nullable Roster roster;
     private boolean hasLied;
@@ -60,16 +64,18 @@ public final class LyingNode implements Tap, Insider {
         var liar = new LyingNode(config);
         NodeProcess.endWithParent();
         Node.start(config, false, liar);
-        for (Optional<Order> obeyed = Optional.empty(); ; Thread.sleep(POLL_MILLIS)) {
+        while (true) {
+            liar.clock.follow(folder);
             Optional<Order> order = Order.of(folder);
-            if (!order.equals(obeyed)) {
+            if (!order.equals(liar.obeyed)) {
                 liar.obey(order);
-                obeyed = order;
             }
+            Thread.sleep(POLL_MILLIS);
         }
     }
 
     public void obey(Optional<Order> order) {
+        obeyed = order;
         parts().post().accept(_ -> {
             hasLied |= order.isPresent();
             middleman = order.map(given -> Middleman.of(given.lie(), given.gang(), this))
@@ -79,6 +85,11 @@ public final class LyingNode implements Tap, Insider {
                 withheldMark = 0;
             }
         });
+    }
+
+    @Override
+    public Clock clock(Clock real) {
+        return clock.over(real);
     }
 
     @Override
@@ -138,6 +149,12 @@ public final class LyingNode implements Tap, Insider {
             @Override
             public void settle(List<Item> actions) {
                 real.settle(actions);
+            }
+
+            @Override
+            public Optional<Response> release(Response response) {
+                return obeyed.map(order -> Swindle.of(order.lie(), response, ThreadLocalRandom.current()))
+                        .orElse(Optional.of(response));
             }
         };
     }

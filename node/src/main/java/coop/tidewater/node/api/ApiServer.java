@@ -55,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
     private final Doorway doorway = new Doorway();
 
     private final Ledger ledger;
+    private final Host host;
     private final Desk desk;
     private final HeldReads heldReads;
     private final Reads reads;
@@ -69,6 +70,7 @@ public final class ApiServer implements AutoCloseable {
             InetSocketAddress address, Ledger ledger, Host host, Executor signaturePool, PrometheusRegistry registry)
             throws IOException {
         this.ledger = ledger;
+        this.host = host;
         this.desk = new Desk(ledger, host, this::onDeskThread, this::conclude);
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         this.reads = new Reads(ledger, host, heldReads, desk::size);
@@ -165,7 +167,7 @@ public final class ApiServer implements AutoCloseable {
             channel.close();
             return;
         }
-        var caller = new Caller(channel, toIntake, toQuickReads, toReads, metrics);
+        var caller = new Caller(channel, toIntake, toQuickReads, toReads, host, metrics);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, Limits.IDLE_TIMEOUT.toMillis(), 0, TimeUnit.MILLISECONDS),

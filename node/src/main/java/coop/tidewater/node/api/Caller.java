@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,6 +23,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     private record Answered(Ticket ticket, Response response) {}
 
     private final Channel channel;
+    private final Host host;
     private final ApiMetrics metrics;
     private final Lane actions;
     private final Lane quickReads;
@@ -37,7 +39,9 @@ final class Caller extends ChannelInboundHandlerAdapter {
             Lane.Destination actions,
             Lane.Destination quickReads,
             Lane.Destination reads,
+            Host host,
             ApiMetrics metrics) {
+        this.host = host;
         this.channel = channel;
         this.metrics = metrics;
         this.actions = new Lane(channel, actions, this::proceed);
@@ -120,7 +124,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
         for (Answered next; channel.isWritable() && (next = answered.poll()) != null; ) {
             openCount--;
             metrics.answered(next.ticket(), next.response(), nowNanos);
-            responder.write(next.ticket(), next.response());
+            Optional<Response> released = host.release(next.response());
+            if (released.isPresent()) {
+                responder.write(next.ticket(), released.get());
+            }
         }
         responder.flush();
     }

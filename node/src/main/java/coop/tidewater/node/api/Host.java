@@ -1,8 +1,10 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What the API needs of the node that it serves. Any thread may call these, and none of them blocks. */
@@ -14,4 +16,9 @@ public interface Host {
 
     /** These actions have their receipts or can never have one, so they need not be sent again. */
     void settle(List<Item> actions);
+
+    /** What the client is to be sent, if anything. Only a test's liar has reason to change it. */
+    default Optional<Response> release(Response response) {
+        return Optional.of(response);
+    }
 }

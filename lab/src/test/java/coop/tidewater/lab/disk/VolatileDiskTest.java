@@ -1,0 +1,110 @@
+package coop.tidewater.lab.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.node.log.FolderDisk;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class VolatileDiskTest {
+    private static final byte[] WORD = "word".getBytes(StandardCharsets.UTF_8);
+
+    /** Writes through the node's own classes, and dies without closing anything. */
+    static final class Writer {
+        public static void main(String[] arguments) throws IOException {
+            Path data = Path.of(arguments[0]);
+            RocksStore store = RocksStore.open(data.resolve("ledger"));
+            var log = new FolderDisk(data.resolve("events"));
+            Files.writeString(
+                    data.resolve("synced"),
+                    "kept",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.SYNC);
+            Files.writeString(data.resolve("only named"), "lost");
+            log.create(1);
+            log.append(1, WORD, WORD.length);
+            log.sync(1);
+            store.write(List.of(record(1)));
+            store.sync();
+            FolderDisk.syncFolder(data);
+
+            log.append(1, WORD, WORD.length);
+            store.write(List.of(record(2)));
+            Files.writeString(
+                    data.resolve("never named"),
+                    "lost",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.SYNC);
+            Files.delete(data.resolve("old"));
+            Files.move(data.resolve("synced"), data.resolve("renamed"));
+            Runtime.getRuntime().halt(0);
+        }
+
+        private static Run record(long key) {
+            var run = new Run.Builder(Table.CHECKPOINT);
+            run.add(key, WORD);
+            return run.build();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void losingPowerKeepsExactlyWhatWasSynced(@TempDir Path folder) throws Exception {
+        Path data = Files.createDirectory(folder.resolve("data"));
+        Files.writeString(data.resolve("old"), "kept");
+        var disk = new VolatileDisk(data, VolatileDisk.buildShim(folder));
+        List<String> command = new ArrayList<>(disk.commandPrefix());
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Writer.class.getName(), data.toString()));
+        Process writer = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(writer.waitFor()).as(output).isZero();
+
+        disk.losePower();
+
+        assertThat(data.toFile().list()).containsOnly("old", "synced", "only named", "events", "ledger");
+        assertThat(data.resolve("old")).hasContent("kept");
+        assertThat(data.resolve("synced")).hasContent("kept");
+        assertThat(data.resolve("only named")).isEmptyFile();
+        try (var log = new FolderDisk(data.resolve("events"));
+                RocksStore store = RocksStore.open(data.resolve("ledger"))) {
+            assertThat(log.read(1)).isEqualTo(WORD);
+            assertThat(store.get(Table.CHECKPOINT, 1)).hasValue(WORD);
+            assertThat(store.get(Table.CHECKPOINT, 2)).isEmpty();
+        }
+    }
+
+    @Test
+    void aBackupIsOfTheInstantAtWhichItWasBegun(@TempDir Path folder) throws IOException {
+        Path data = folder.resolve("data");
+        Path growing = Files.writeString(
+                Files.createDirectories(data.resolve("events")).resolve("log"), "early");
+        Path doomed = Files.writeString(data.resolve("1.sst"), "table");
+        var backup = new Backup(data);
+        Files.writeString(growing, ", late", StandardOpenOption.APPEND);
+        Files.delete(doomed);
+        backup.finish();
+        Files.writeString(growing, ", later", StandardOpenOption.APPEND);
+        Files.createFile(data.resolve("2.sst"));
+
+        backup.restore();
+
+        assertThat(data.toFile().list()).containsOnly("events", "1.sst");
+        assertThat(growing).hasContent("early");
+        assertThat(doomed).hasContent("table");
+    }
+}
