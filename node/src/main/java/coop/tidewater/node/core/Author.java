@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes this node's events: it decides when, and on which parents. */
 final class Author {
-    /** How often to look whether the stragglers have come. */
-    private static final int LOOK_MILLIS = 5;
+    /** How often to look whether the stragglers have come, or a step can be taken. */
+    private static final int LOOK_MILLIS = 8;
+
+    /**
+     * A round takes two steps: endorsing a supermajority, and seeing that a supermajority has. With no node to spare
+     * each step waits for the slowest, so after a round longer than this many events, steps go out without waiting.
+     */
+    private static final double SLOW_ROUND_EVENTS = 2.75;
 
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
     private static final int BUSY_ROUNDS = 4;
@@ -48,7 +54,10 @@ final class Author {
     private long createdMillis = Long.MIN_VALUE / 2;
     private long lookMillis;
     private long busyUntilRound;
-    private long awaitedRound;
+    private long witnessMillis;
+ private boolean isRoundSlow;
+ private int endorsed;
+ private long awaitedRound;
     private long awaitedUntilMillis;
 
     Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
@@ -107,15 +116,15 @@ final class Author {
         long dueMillis = Math.max(
                 lookMillis,
                 createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eventMillis() : pace.heartbeatMillis()));
-        if (now < dueMillis) {
-            return dueMillis;
-        }
-        createIfOfUse(isCurrent);
-        lookMillis = now + (now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
+        boolean isEager = isBusy && !isCrawling && isRoundSlow;
+ long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
+ if (now < earliestMillis) { return earliestMillis; }
+ createIfOfUse(now >= dueMillis, isCurrent);
+ lookMillis = now + (isEager || now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
         return lookMillis;
     }
 
-    private void createIfOfUse(boolean isCurrent) {
+    private void createIfOfUse(boolean isDue, boolean isCurrent) {
         Event selfParent = newest == null ? null : graph.find(newest);
         boolean isFree = newest == null || newest.index() + 1 < Limits.FREE_EVENTS_PER_ROUND;
         List<EventRef> parents = parents(selfParent, isFree ? pace.maxOtherParents() : roster.size());
@@ -127,7 +136,13 @@ final class Author {
         boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
         // A stall must stop the graph, but no event that would help the round may be held back.
         boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
-        if (isSound && isValid && isOfUse && gate.admits(draft.round())) {
+ boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
+        if (isSound && isValid && isOfUse && (isDue || isStep) && gate.admits(draft.round())) {
+ endorsed = draft.endorsed();
+ if (advances) {
+ isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
+ witnessMillis = context.nowMillis();
+ }
             boolean mayCarry =
                     isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);

@@ -57,7 +57,7 @@ final class Intake {
         this.tips = tips;
         this.listener = listener;
         this.orphans = new Orphans(roster.size());
-        this.repair = new Repair(context, roster.epoch(), pace.pullDelayMillis(), orphans);
+        this.repair = new Repair(context, roster, pace, orphans);
     }
 
     int eventsWaiting() {

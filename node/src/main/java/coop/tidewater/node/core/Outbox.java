@@ -53,14 +53,18 @@ final class Outbox {
         }
     }
 
-    /** Entries that left together: in a parcel to a carrier, or in an own event. */
+    /** Entries that left together: in a parcel to a carrier, or else in an event. */
     private record Dispatch(@Nullable Peer carrier, List<Entry> entries, long round, long sentMillis) {}
 
     private final Context context;
     private final Map<Item, Entry> unsettled = new HashMap<>();
     private final ArrayDeque<Entry> queue = new ArrayDeque<>();
-    private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
-    private final Cargo cargo;
+    /** Taken from the queue but not sent, because some other event holds them already. */
+ private final List<Entry> watched = new ArrayList<>();
+
+ private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
+    private final Sightings sightings = new Sightings();
+ private final Cargo cargo;
     private final Uplink uplink;
 
     private long unsettledBytes;
@@ -142,8 +146,7 @@ final class Outbox {
             }
             queue.removeFirst();
             queuedBytes -= entry.item.encodedBytes();
-            if (!entry.isSettled) {
-                entries.add(entry);
+            if (entry.attempts == 0 && sightings.contain(entry.item)) { watched.add(entry); } else if (!entry.isSettled) { entries.add(entry);
                 bytes += entry.item.encodedBytes();
             }
         }
@@ -152,7 +155,9 @@ final class Outbox {
 
     /** Notes which handed-on items their carrier has delivered. */
     void admitted(Peer creator, Event event) {
-        creator.addLoad(context.nowMillis(), event.payload().sizeBytes());
+        creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
+ uplink.sawPayload(event.payload().sizeBytes());
+ sightings.note(event.payload());
         if (creator.parcelsOut > 0) {
             for (Item item : event.payload().items()) {
                 Entry entry = unsettled.get(item);
@@ -176,7 +181,8 @@ final class Outbox {
 
     /** The epoch has ended, and with it every round that was not certified. */
     void sendAllAgain() {
-        dispatches.values().forEach(dispatch -> close(dispatch, _ -> true));
+ watch(0);
+        dispatches.values().forEach(dispatch -> close(dispatch));
         dispatches.clear();
     }
 
@@ -188,6 +194,7 @@ final class Outbox {
         long now = context.nowMillis();
         if (now >= reviewMillis) {
             reviewMillis = now + REVIEW_MILLIS;
+ watch(round);
             dispatches.values().removeIf(dispatch -> isOver(dispatch, round, certifiedRound, isAuthoring));
         }
         long keptBytes = isAuthoring ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
@@ -203,12 +210,19 @@ final class Outbox {
         return handOnMillis;
     }
 
-    private boolean handOn(long round, Predicate<Peer> isLively) {
+    private void watch(long round) {
+ if (!watched.isEmpty()) {
+ context.tally().add(Mark.ITEMS_SIGHTED, watched.size());
+ dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis()));
+ watched.clear();
+ } }
+
+ private boolean handOn(long round, Predicate<Peer> isLively) {
         long now = context.nowMillis();
         Peer carrier = context.peers()
                 .choose(
                         peer -> Math.max(peer.shunnedUntilMillis, peer.fullUntilMillis) <= now && isLively.test(peer),
-                        peer -> peer.roundTripMillis / 2.0 + uplink.delayMillis(peer.loadBytesPerSecond(now)));
+                        peer -> peer.roundTripMillis / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
         if (carrier == null) {
             return false;
         }
@@ -218,7 +232,7 @@ final class Outbox {
                     nextNumber++, entries.stream().map(entry -> entry.item).toList());
             dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now));
             carrier.parcelsOut++;
-            carrier.addLoad(now, parcel.sizeBytes());
+            carrier.loadBytes.add(now, parcel.sizeBytes());
             context.effects().send(carrier.id, parcel);
             context.tally().add(Mark.ITEMS_HANDED_ON, entries.size());
         }
@@ -241,13 +255,13 @@ final class Outbox {
             carrier.shunnedUntilMillis = now + SHUN_MILLIS;
         }
         if (isLost || isOverdue || dispatch.entries().isEmpty()) {
-            close(dispatch, entry -> ++entry.attempts < MAX_ATTEMPTS);
+            close(dispatch);
             return true;
         }
         return false;
     }
 
-    private void close(Dispatch dispatch, Predicate<Entry> mayGoAgain) {
+    private void close(Dispatch dispatch) {
         if (dispatch.carrier() != null) {
             dispatch.carrier().parcelsOut--;
         }
@@ -255,7 +269,7 @@ final class Outbox {
             if (entry.isSettled) {
                 continue;
             }
-            if (mayGoAgain.test(entry)) {
+            if (++entry.attempts < MAX_ATTEMPTS) {
                 context.tally().add(Mark.ITEMS_SENT_AGAIN);
                 entry.queuedMillis = context.nowMillis();
                 requeue(entry);

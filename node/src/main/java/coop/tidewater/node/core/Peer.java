@@ -3,10 +3,10 @@ package coop.tidewater.node.core;
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 final class Peer {
     private static final int ASSUMED_ROUND_TRIP_MILLIS = 200;
-    private static final int LOAD_MEMORY_MILLIS = 500;
 
     final int id;
-    final Allowance servedBytes = new Allowance();
+    final Allowance pulls = new Allowance();
+ final Allowance servedBytes = new Allowance();
     final Allowance broughtForks = new Allowance();
 
     boolean isConnected;
@@ -27,24 +27,10 @@ final class Peer {
     /** Until then it has no room for parcels. */
     long fullUntilMillis;
 
-    private double recentBytes;
-    private long recentBytesMillis;
+    /** The payload that its events have been carrying lately. */
+    final Rate loadBytes = new Rate();
 
     Peer(int id) {
         this.id = id;
-    }
-
-    void addLoad(long nowMillis, long payloadBytes) {
-        recentBytes = recentBytes(nowMillis) + payloadBytes;
-        recentBytesMillis = nowMillis;
-    }
-
-    /** How much payload its events have been carrying lately. */
-    double loadBytesPerSecond(long nowMillis) {
-        return recentBytes(nowMillis) * 1000 / LOAD_MEMORY_MILLIS;
-    }
-
-    private double recentBytes(long nowMillis) {
-        return recentBytes * Math.exp((double) (recentBytesMillis - nowMillis) / LOAD_MEMORY_MILLIS);
     }
 }

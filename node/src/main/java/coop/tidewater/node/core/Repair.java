@@ -1,5 +1,6 @@
 package coop.tidewater.node.core;
 
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayDeque;
@@ -25,6 +26,14 @@ final class Repair {
     private static final int MAX_FANOUT = 8;
     private static final int CANDIDATES = 8;
     private static final int MAX_GAPS_SEARCHED = 64;
+
+    /**
+     * Each peer is asked for its part of this, or for as many events as it makes. Without a limit a node that has much
+     * to fetch fills its own link, takes the delay for loss, and asks again.
+     */
+    private static final int ALL_PULLS_PER_SECOND = 2_000;
+
+    private static final int THROTTLED_MILLIS = 100;
 
     /** How long an orphan in a wanted slot is believed to be the event that is wanted there. */
     private static final int ORPHAN_PATIENCE_MILLIS = 500;
@@ -53,14 +62,18 @@ final class Repair {
     private final Context context;
     private final long epoch;
     private final int delayMillis;
+ private final double pullsPerSecond;
+ private final int pullsAtOnce;
     private final Orphans orphans;
     private final Map<Want, Gap> gaps = new LinkedHashMap<>();
     private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
 
-    Repair(Context context, long epoch, int delayMillis, Orphans orphans) {
+    Repair(Context context, Roster roster, Pace pace, Orphans orphans) {
         this.context = context;
-        this.epoch = epoch;
-        this.delayMillis = delayMillis;
+        this.epoch = roster.epoch();
+ this.delayMillis = pace.pullDelayMillis();
+ this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
+ this.pullsAtOnce = (int) pullsPerSecond + 1;
         this.orphans = orphans;
     }
 
@@ -155,10 +168,12 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        BitSet holders = gap.pulls == 0 ? (BitSet) gap.holders.clone() : holdersOfDescendants(gap);
+        BitSet holders = gap.pulls == 0 ? gap.holders : holdersOfDescendants(gap);
         int fanout = want.kind() == Want.Kind.OTHER_THAN ? 1 : Math.clamp(gap.pulls, 1, MAX_FANOUT);
         long roundTripMillis = 0;
-        for (Peer peer : choose(holders, fanout, gap.pulls < 2)) {
+        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2);
+ if (chosen.isEmpty()) { return THROTTLED_MILLIS; }
+ for (Peer peer : chosen) { peer.pulls.spend(1);
             pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(want);
             roundTripMillis = Math.max(roundTripMillis, peer.roundTripMillis);
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
@@ -199,7 +214,8 @@ final class Repair {
         if (candidates.isEmpty()) {
             candidates.addAll(context.peers().seated());
         }
-        int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
+        candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < 1);
+ int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
         for (int i = 0; i < drawn; i++) {
             candidates.set(i, candidates.set(context.random().nextInt(i, candidates.size()), candidates.get(i)));
         }

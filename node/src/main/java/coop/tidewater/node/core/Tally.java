@@ -21,7 +21,7 @@ public final class Tally {
         ITEMS_CHECKED,
         ITEMS_CHECKED_LATE,
         ITEMS_TRUSTED,
-        ITEMS_HANDED_ON,
+        ITEMS_SIGHTED, ITEMS_HANDED_ON,
         ITEMS_SENT_AGAIN,
         ITEMS_ABANDONED,
         PARCELS_DECLINED,

@@ -10,6 +10,8 @@ final class Uplink {
     /** Beyond this an event takes so long to upload that handing items on gets them ordered sooner. */
     private static final double COMFORTABLE_SHARE = 0.3;
 
+ private static final double ABOVE_MEAN = 1.3;
+
     /** A link may be weaker than it was said to be. That shows as own events being ordered late. */
     private static final double CUT_WHEN_LATE = 0.8;
 
@@ -21,7 +23,8 @@ final class Uplink {
 
     private final Context context;
     private final Allowance payloadBytes = new Allowance();
-    private long linkBytesPerSecond;
+    private final Rate networkBytes = new Rate();
+ private long linkBytesPerSecond;
     private int eventMillis;
     private double health = 1;
 
@@ -49,17 +52,23 @@ final class Uplink {
                 payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
     }
 
-    void spend(long bytes) {
+    void sawPayload(long bytes) { networkBytes.add(context.nowMillis(), bytes); }
+
+ void spend(long bytes) {
         payloadBytes.spend(bytes);
     }
 
     long comfortableBytesPerEvent() {
-        return bytesPerEvent(COMFORTABLE_SHARE * health);
-    }
+        return bytesPerEvent(comfortableShare() * health); }
+
+ /** There is no point in handing items on to peers that are just as busy. */
+ private double comfortableShare() {
+ double meanShare = networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
+ return Math.clamp(ABOVE_MEAN * meanShare, COMFORTABLE_SHARE, FULL_SHARE); }
 
     /** A node whose own events are late takes no parcels. */
     long cargoBytesPerEvent() {
-        return health < 0.5 ? 0 : bytesPerEvent((COMFORTABLE_SHARE + FULL_SHARE) / 2 * health);
+        return health < 0.5 ? 0 : bytesPerEvent((comfortableShare() + FULL_SHARE) / 2 * health);
     }
 
     long parcelBytes() {

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.event;
 
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
@@ -15,6 +16,15 @@ public record Item(byte[] bytes) implements Comparable<Item> {
 
     public void encode(Encoder out) {
         out.bytes(bytes);
+    }
+
+    /** The start of the signature that every item ends in: as good as a hash for telling items apart, and free. */
+    public long tag() {
+        return tagOf(bytes, 0, bytes.length);
+    }
+
+    static long tagOf(byte[] bytes, int offset, int length) {
+        return length < Signature.BYTES ? 0 : new Decoder(bytes, offset + length - Signature.BYTES, Long.BYTES).fixed64();
     }
 
     public int encodedBytes() {

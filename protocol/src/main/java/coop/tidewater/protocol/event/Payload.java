@@ -49,6 +49,17 @@ public final class Payload {
         return items;
     }
 
+    /** Each item's {@link Item#tag()}. */
+    public long[] tags() {
+        var tags = new long[count];
+        var in = new Decoder(bytes);
+        for (int i = 0; i < count; i++) {
+            int length = in.varint(Item.MAX_BYTES);
+            tags[i] = Item.tagOf(bytes, in.skip(length), length);
+        }
+        return tags;
+    }
+
     public int count() {
         return count;
     }
