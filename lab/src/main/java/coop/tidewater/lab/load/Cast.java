@@ -90,7 +90,15 @@ public final class Cast {
 
     /** Derives the share's keys now, on all cores, which costs more than signing with them. */
     public void deriveKeys(Share share) {
-        IntStream.range(0, accounts()).parallel().filter(share::owns).forEach(this::key);
+        IntStream.range(0, accounts())
+                .parallel()
+                .filter(account -> share.owns(homeOf(account)))
+                .forEach(this::key);
+    }
+
+    /** Members are shared out by their home node, so that a client machine can stand at the site of its members. */
+    public int homeOf(int account) {
+        return account < population().people() ? population().homeOf(account) : account;
     }
 
     public byte[] secret(String purpose, int number) {

@@ -95,7 +95,8 @@ public final class Driver implements AutoCloseable {
             for (int coop = batches.get(batch).firstCoop();
                     coop <= batches.get(batch).lastCoop();
                     coop++) {
-                if (stage.share().owns(stage.cast().population().treasuryOf(coop))) {
+                if (stage.share()
+                        .owns(stage.cast().homeOf(stage.cast().population().treasuryOf(coop)))) {
                     payRuns.add(new PayRun(stage, loop, recorder, errands, signers, batch, coop));
                 }
             }

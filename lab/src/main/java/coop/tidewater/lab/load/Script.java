@@ -148,7 +148,7 @@ final class Script {
     }
 
     private void emit(int owner, Supplier<Cue> cue) {
-        if (share.owns(owner)) {
+        if (share.owns(cast.homeOf(owner))) {
             out.accept(cue);
         }
     }

@@ -2,7 +2,7 @@ package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.workload.WorkloadException;
 
-/** One client machine's part of the load: the signers, and the nodes to watch, whose number is {@code index} mod {@code count}. */
+/** One client machine's part of the load: the nodes whose number is {@code index} mod {@code count}, and their members. */
 public record Share(int index, int count) {
     public static final Share WHOLE = new Share(0, 1);
 

@@ -55,9 +55,9 @@ final class Author {
     private long lookMillis;
     private long busyUntilRound;
     private long witnessMillis;
- private boolean isRoundSlow;
- private int endorsed;
- private long awaitedRound;
+    private boolean isRoundSlow;
+    private int endorsed;
+    private long awaitedRound;
     private long awaitedUntilMillis;
 
     Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
@@ -117,10 +117,12 @@ final class Author {
                 lookMillis,
                 createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eventMillis() : pace.heartbeatMillis()));
         boolean isEager = isBusy && !isCrawling && isRoundSlow;
- long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
- if (now < earliestMillis) { return earliestMillis; }
- createIfOfUse(now >= dueMillis, isCurrent);
- lookMillis = now + (isEager || now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
+        long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
+        if (now < earliestMillis) {
+            return earliestMillis;
+        }
+        createIfOfUse(now >= dueMillis, isCurrent);
+        lookMillis = now + (isEager || now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
         return lookMillis;
     }
 
@@ -136,13 +138,13 @@ final class Author {
         boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
         // A stall must stop the graph, but no event that would help the round may be held back.
         boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
- boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
+        boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
         if (isSound && isValid && isOfUse && (isDue || isStep) && gate.admits(draft.round())) {
- endorsed = draft.endorsed();
- if (advances) {
- isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
- witnessMillis = context.nowMillis();
- }
+            endorsed = draft.endorsed();
+            if (advances) {
+                isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
+                witnessMillis = context.nowMillis();
+            }
             boolean mayCarry =
                     isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);

@@ -60,11 +60,11 @@ final class Outbox {
     private final Map<Item, Entry> unsettled = new HashMap<>();
     private final ArrayDeque<Entry> queue = new ArrayDeque<>();
     /** Taken from the queue but not sent, because some other event holds them already. */
- private final List<Entry> watched = new ArrayList<>();
+    private final List<Entry> watched = new ArrayList<>();
 
- private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
+    private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
     private final Sightings sightings = new Sightings();
- private final Cargo cargo;
+    private final Cargo cargo;
     private final Uplink uplink;
 
     private long unsettledBytes;
@@ -146,7 +146,10 @@ final class Outbox {
             }
             queue.removeFirst();
             queuedBytes -= entry.item.encodedBytes();
-            if (entry.attempts == 0 && sightings.contain(entry.item)) { watched.add(entry); } else if (!entry.isSettled) { entries.add(entry);
+            if (entry.attempts == 0 && sightings.contain(entry.item)) {
+                watched.add(entry);
+            } else if (!entry.isSettled) {
+                entries.add(entry);
                 bytes += entry.item.encodedBytes();
             }
         }
@@ -156,8 +159,8 @@ final class Outbox {
     /** Notes which handed-on items their carrier has delivered. */
     void admitted(Peer creator, Event event) {
         creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
- uplink.sawPayload(event.payload().sizeBytes());
- sightings.note(event.payload());
+        uplink.sawPayload(event.payload().sizeBytes());
+        sightings.note(event.payload());
         if (creator.parcelsOut > 0) {
             for (Item item : event.payload().items()) {
                 Entry entry = unsettled.get(item);
@@ -181,7 +184,7 @@ final class Outbox {
 
     /** The epoch has ended, and with it every round that was not certified. */
     void sendAllAgain() {
- watch(0);
+        watch(0);
         dispatches.values().forEach(dispatch -> close(dispatch));
         dispatches.clear();
     }
@@ -194,7 +197,7 @@ final class Outbox {
         long now = context.nowMillis();
         if (now >= reviewMillis) {
             reviewMillis = now + REVIEW_MILLIS;
- watch(round);
+            watch(round);
             dispatches.values().removeIf(dispatch -> isOver(dispatch, round, certifiedRound, isAuthoring));
         }
         long keptBytes = isAuthoring ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
@@ -211,13 +214,14 @@ final class Outbox {
     }
 
     private void watch(long round) {
- if (!watched.isEmpty()) {
- context.tally().add(Mark.ITEMS_SIGHTED, watched.size());
- dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis()));
- watched.clear();
- } }
+        if (!watched.isEmpty()) {
+            context.tally().add(Mark.ITEMS_SIGHTED, watched.size());
+            dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis()));
+            watched.clear();
+        }
+    }
 
- private boolean handOn(long round, Predicate<Peer> isLively) {
+    private boolean handOn(long round, Predicate<Peer> isLively) {
         long now = context.nowMillis();
         Peer carrier = context.peers()
                 .choose(

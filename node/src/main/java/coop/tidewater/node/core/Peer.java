@@ -6,7 +6,7 @@ final class Peer {
 
     final int id;
     final Allowance pulls = new Allowance();
- final Allowance servedBytes = new Allowance();
+    final Allowance servedBytes = new Allowance();
     final Allowance broughtForks = new Allowance();
 
     boolean isConnected;

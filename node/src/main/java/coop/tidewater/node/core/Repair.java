@@ -1,8 +1,8 @@
 package coop.tidewater.node.core;
 
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +33,7 @@ final class Repair {
      */
     private static final int ALL_PULLS_PER_SECOND = 2_000;
 
-    private static final int THROTTLED_MILLIS = 100;
+    private static final int THROTTLED_MILLIS = 200;
 
     /** How long an orphan in a wanted slot is believed to be the event that is wanted there. */
     private static final int ORPHAN_PATIENCE_MILLIS = 500;
@@ -62,8 +62,8 @@ final class Repair {
     private final Context context;
     private final long epoch;
     private final int delayMillis;
- private final double pullsPerSecond;
- private final int pullsAtOnce;
+    private final double pullsPerSecond;
+    private final int pullsAtOnce;
     private final Orphans orphans;
     private final Map<Want, Gap> gaps = new LinkedHashMap<>();
     private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
@@ -71,9 +71,9 @@ final class Repair {
     Repair(Context context, Roster roster, Pace pace, Orphans orphans) {
         this.context = context;
         this.epoch = roster.epoch();
- this.delayMillis = pace.pullDelayMillis();
- this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
- this.pullsAtOnce = (int) pullsPerSecond + 1;
+        this.delayMillis = pace.pullDelayMillis();
+        this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
+        this.pullsAtOnce = (int) pullsPerSecond + 1;
         this.orphans = orphans;
     }
 
@@ -147,9 +147,13 @@ final class Repair {
     }
 
     private static boolean isStillWanted(Gap gap) {
-        boolean hadDependents = !gap.dependents.isEmpty();
-        gap.dependents.removeIf(orphan -> !orphan.isWaiting);
-        return !gap.dependents.isEmpty() || (!hadDependents && gap.pulls < MAX_UNCLAIMED_PULLS);
+        if (gap.dependents.isEmpty()) {
+            return gap.pulls < MAX_UNCLAIMED_PULLS;
+        }
+        if (!gap.dependents.getFirst().isWaiting) {
+            gap.dependents.removeIf(orphan -> !orphan.isWaiting);
+        }
+        return !gap.dependents.isEmpty();
     }
 
     /** Adds the gap to the pulls, and returns how long to wait for an answer. */
@@ -168,12 +172,15 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        BitSet holders = gap.pulls == 0 ? gap.holders : holdersOfDescendants(gap);
+        BitSet holders = gap.pulls < 2 ? gap.holders : holdersOfDescendants(gap);
         int fanout = want.kind() == Want.Kind.OTHER_THAN ? 1 : Math.clamp(gap.pulls, 1, MAX_FANOUT);
         long roundTripMillis = 0;
         List<Peer> chosen = choose(holders, fanout, gap.pulls < 2);
- if (chosen.isEmpty()) { return THROTTLED_MILLIS; }
- for (Peer peer : chosen) { peer.pulls.spend(1);
+        if (chosen.isEmpty()) {
+            return context.random().nextLong(THROTTLED_MILLIS / 4, THROTTLED_MILLIS);
+        }
+        for (Peer peer : chosen) {
+            peer.pulls.spend(1);
             pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(want);
             roundTripMillis = Math.max(roundTripMillis, peer.roundTripMillis);
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
@@ -191,8 +198,11 @@ final class Repair {
         while (!queue.isEmpty()) {
             Gap gap = queue.remove();
             holders.or(gap.holders);
-            for (int i = 0; i < gap.dependents.size() && seen.size() < MAX_GAPS_SEARCHED; i++) {
-                EventRef child = gap.dependents.get(i).sketch.ref();
+            for (int i = Math.min(CANDIDATES, gap.dependents.size()); i > 0 && seen.size() < MAX_GAPS_SEARCHED; i--) {
+                EventRef child = gap.dependents
+                        .get(context.random().nextInt(gap.dependents.size()))
+                        .sketch
+                        .ref();
                 for (Want want : List.of(Want.any(child.packedSlot()), Want.exactly(child))) {
                     Gap next = gaps.get(want);
                     if (next != null && seen.add(want)) {
@@ -215,7 +225,7 @@ final class Repair {
             candidates.addAll(context.peers().seated());
         }
         candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < 1);
- int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
+        int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
         for (int i = 0; i < drawn; i++) {
             candidates.set(i, candidates.set(context.random().nextInt(i, candidates.size()), candidates.get(i)));
         }

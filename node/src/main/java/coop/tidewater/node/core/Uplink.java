@@ -10,7 +10,7 @@ final class Uplink {
     /** Beyond this an event takes so long to upload that handing items on gets them ordered sooner. */
     private static final double COMFORTABLE_SHARE = 0.3;
 
- private static final double ABOVE_MEAN = 1.3;
+    private static final double ABOVE_MEAN = 1.3;
 
     /** A link may be weaker than it was said to be. That shows as own events being ordered late. */
     private static final double CUT_WHEN_LATE = 0.8;
@@ -24,7 +24,7 @@ final class Uplink {
     private final Context context;
     private final Allowance payloadBytes = new Allowance();
     private final Rate networkBytes = new Rate();
- private long linkBytesPerSecond;
+    private long linkBytesPerSecond;
     private int eventMillis;
     private double health = 1;
 
@@ -52,19 +52,23 @@ final class Uplink {
                 payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
     }
 
-    void sawPayload(long bytes) { networkBytes.add(context.nowMillis(), bytes); }
+    void sawPayload(long bytes) {
+        networkBytes.add(context.nowMillis(), bytes);
+    }
 
- void spend(long bytes) {
+    void spend(long bytes) {
         payloadBytes.spend(bytes);
     }
 
     long comfortableBytesPerEvent() {
-        return bytesPerEvent(comfortableShare() * health); }
+        return bytesPerEvent(comfortableShare() * health);
+    }
 
- /** There is no point in handing items on to peers that are just as busy. */
- private double comfortableShare() {
- double meanShare = networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
- return Math.clamp(ABOVE_MEAN * meanShare, COMFORTABLE_SHARE, FULL_SHARE); }
+    /** There is no point in handing items on to peers that are just as busy. */
+    private double comfortableShare() {
+        double meanShare = networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
+        return Math.clamp(ABOVE_MEAN * meanShare, COMFORTABLE_SHARE, FULL_SHARE);
+    }
 
     /** A node whose own events are late takes no parcels. */
     long cargoBytesPerEvent() {

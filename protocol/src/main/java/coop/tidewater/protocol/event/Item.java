@@ -24,7 +24,9 @@ public record Item(byte[] bytes) implements Comparable<Item> {
     }
 
     static long tagOf(byte[] bytes, int offset, int length) {
-        return length < Signature.BYTES ? 0 : new Decoder(bytes, offset + length - Signature.BYTES, Long.BYTES).fixed64();
+        return length < Signature.BYTES
+                ? 0
+                : new Decoder(bytes, offset + length - Signature.BYTES, Long.BYTES).fixed64();
     }
 
     public int encodedBytes() {
