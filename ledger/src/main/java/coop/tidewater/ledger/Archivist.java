@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.WriteBehind;
@@ -8,22 +9,28 @@ import coop.tidewater.protocol.proof.Anchor;
 
 /** Gets certified blocks onto the disk at once, and the state that they lead to at checkpoints. */
 final class Archivist {
+    /** What a certified header takes on the disk, roughly. */
+    private static final int HEADER_BYTES = 320;
+
     private final State state;
     private final WriteBehind disk;
+    private final Vault vault;
     private final ReceiptIndex index;
     private final Cadence cadence;
-    private Checkpoint checkpoint;
+    private volatile Checkpoint checkpoint;
     private Batch sinceCheckpoint = new Batch();
     private long bodyBytesSinceCheckpoint;
     private volatile Anchor durable;
 
-    Archivist(Checkpoint checkpoint, State state, WriteBehind disk, ReceiptIndex index, Cadence cadence) {
+    Archivist(Checkpoint checkpoint, State state, Vault vault, ReceiptIndex index, Cadence cadence) {
         this.checkpoint = checkpoint;
         this.state = state;
-        this.disk = disk;
+        this.disk = vault.disk();
+        this.vault = vault;
         this.index = index;
         this.cadence = cadence;
         this.durable = checkpoint.anchor();
+        shelve();
     }
 
     /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
@@ -63,16 +70,29 @@ final class Archivist {
 
     /** It only hands over the changes that the blocks left behind; they are merged and written on the disk's thread. */
     private void takeCheckpoint() {
-        checkpoint = new Checkpoint(
-                checkpoint.network(), checkpoint.ordinal() + 1, state.anchor(), state.certifiedPostCount());
+        long blocks =
+                state.anchor().header().height() - checkpoint.anchor().header().height();
+        checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount());
         sinceCheckpoint.add(checkpoint.toRun());
         index.closeSegment(segment -> {
             sinceCheckpoint.add(segment);
             disk.submit(sinceCheckpoint);
         });
         state.checkpointed();
+        shelve();
+        vault.pruner().checkpointed(state.anchor().header().height(), bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;
+    }
+
+    private void shelve() {
+        Anchor block = state.anchor();
+        Manifest manifest = Manifest.of(state);
+        disk.then(store -> vault.shelf().add(block, manifest, store.view()));
+    }
+
+    Checkpoint checkpoint() {
+        return checkpoint;
     }
 
     void sync() {

@@ -87,6 +87,7 @@ final class Chain {
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */
     private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions) {
+        state.requirePostsFor(actions);
         BlockHeader last = newest.header();
         var rules = new Rules(state, genesis.discipline(), last.height() + 1, timeMillis);
         var body = new BlockBody(new ArrayList<>(), new ArrayList<>(actions.size()));

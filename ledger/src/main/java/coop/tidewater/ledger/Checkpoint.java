@@ -14,24 +14,42 @@ import coop.tidewater.protocol.wire.Decoder;
  * are replayed at the next start.
  *
  * @param ordinal how many checkpoints came before; the founding state is number 0
+ * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
  */
-record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount) {
+record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
+    static Checkpoint founding(Genesis genesis, long postCount) {
+        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0);
+    }
+
+    /** A store that has none is empty, and so holds no state with the genesis's root. */
     static Checkpoint read(Store store, Genesis genesis) {
-        byte[] bytes =
-                store.get(Table.CHECKPOINT, 0).orElseThrow(() -> new StoreException("the store holds no ledger"));
-        Checkpoint checkpoint = Decoder.whole(
-                bytes, in -> new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint()));
+        Checkpoint checkpoint = store.get(Table.CHECKPOINT, 0)
+                .map(bytes -> Decoder.whole(bytes, Checkpoint::decode))
+                .orElseGet(() -> founding(genesis, 0));
         if (!checkpoint.network.equals(genesis.hash())) {
             throw new StoreException("the stored state is of network " + checkpoint.network + ", not of " + genesis);
         }
         return checkpoint;
     }
 
+    Checkpoint next(Anchor block, long posts) {
+        return new Checkpoint(network, ordinal + 1, block, posts, restoredMillis);
+    }
+
+    Checkpoint restoredTo(Anchor block, long posts) {
+        long millis = block.header().position() == 0 ? 0 : block.header().timeMillis();
+        return new Checkpoint(network, ordinal + 1, block, posts, millis);
+    }
+
+    private static Checkpoint decode(Decoder in) {
+        return new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint(), in.varint());
+    }
+
     Run toRun() {
         return Run.of(Table.CHECKPOINT, 0, out -> {
             network.encode(out);
             anchor.encode(out.varint(ordinal));
-            out.varint(postCount);
+            out.varint(postCount).varint(restoredMillis);
         });
     }
 }

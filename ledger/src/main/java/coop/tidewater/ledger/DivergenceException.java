@@ -6,7 +6,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 public final class DivergenceException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    DivergenceException(BlockHeader own, BlockHeader certified) {
+    public DivergenceException(BlockHeader own, BlockHeader certified) {
         super("this node's block " + own.height() + " is not the certified one: it computed " + own
                 + ", but the network certified " + certified);
     }

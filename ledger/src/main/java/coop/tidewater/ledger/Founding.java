@@ -8,7 +8,6 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -114,9 +113,7 @@ public final class Founding implements AutoCloseable {
                 posts.finish(),
                 write(Table.GOVERNANCE, 1, only -> governance.bytes()));
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
-        sink.accept(new Checkpoint(
-                        genesis.hash(), 0, Anchor.of(genesis), summary.posts().count())
-                .toRun());
+        sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;
     }
 

@@ -12,7 +12,9 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -21,7 +23,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 
-/** The certified blocks, and what can be derived from them: receipts, and the state hash at any position. */
+/**
+ * The certified blocks, and what can be derived from them: receipts, and the state hash at any position. Old blocks may
+ * have been pruned, and a snapshot leaves a gap.
+ */
 final class History {
     /** Most requests for a receipt are retries, a second or two after its block; those need not read the disk. */
     private static final int MAX_CACHED_ACTIONS = 1 << 17;
@@ -50,24 +55,49 @@ final class History {
         }
     }
 
-    Optional<Block> block(long height) {
-        return header(height).map(header -> new Block(header, body(height)));
+    /** What leads to a snapshot. Its header is kept without a body, for the state hashes in the block after it. */
+    static void save(Anchor snapshot, List<EpochChange> changes, Batch batch) {
+        snapshot.certified()
+                .ifPresent(block ->
+                        batch.add(Run.of(Table.BLOCK_HEADERS, block.header().height(), block::encode)));
+        for (EpochChange change : changes) {
+            batch.add(Run.of(Table.EPOCH_CHANGES, change.lastBlock().header().epoch(), change::encode));
+        }
     }
 
-    List<Block> blocks(long fromHeight, long newestHeight, long maxBytes) {
+    Optional<Block> block(long height) {
+        return certifiedHeader(height)
+                .flatMap(header -> disk.get(Table.BLOCK_BODIES, height).map(body -> new Block(header, body)));
+    }
+
+    List<Block> blocks(long fromHeight, long newestHeight, int maxCount, long maxBytes) {
         var blocks = new ArrayList<Block>();
         long bytes = 0;
-        for (long height = Math.max(1, fromHeight); height <= newestHeight; height++) {
-            Block block = block(height).orElseThrow(() -> StoreException.damaged("a block is missing"));
-            var head = new Encoder(512);
-            block.certified().encode(head);
-            bytes += head.size() + Encoder.varintBytes(block.body().length) + block.body().length;
-            if (bytes > maxBytes && !blocks.isEmpty()) {
+        for (long height = Math.max(1, fromHeight); height <= newestHeight && blocks.size() < maxCount; height++) {
+            Optional<Block> block = block(height);
+            bytes += block.map(History::encodedBytes).orElse(0);
+            if (block.isEmpty() || (bytes > maxBytes && !blocks.isEmpty())) {
                 break;
             }
-            blocks.add(block);
+            blocks.add(block.get());
         }
         return blocks;
+    }
+
+    private static int encodedBytes(Block block) {
+        var head = new Encoder(512);
+        block.certified().encode(head);
+        return head.size() + Encoder.varintBytes(block.body().length) + block.body().length;
+    }
+
+    Roster rosterAfter(BlockHeader block) {
+        return block.nextEpoch() == genesis.roster().epoch()
+                ? genesis.roster()
+                : epochChanges(block.nextEpoch() - 1, 1).stream()
+                        .map(EpochChange::next)
+                        .findFirst()
+                        .orElseThrow(() ->
+                                StoreException.damaged("the roster of epoch " + block.nextEpoch() + " is missing"));
     }
 
     List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
@@ -83,26 +113,30 @@ final class History {
      * At the last position of a block it is that block's state root. Before that it is the previous block's root, folded
      * with each action and outcome since; those determine the state.
      */
-    Hash stateHashAt(long position, long newestHeight) {
+    Optional<Hash> stateHashAt(long position, long newestHeight) {
         long height = firstHeightReaching(position, newestHeight);
-        BlockHeader block = existingHeader(height);
-        if (position == block.position()) {
-            return block.stateRoot();
+        Optional<BlockHeader> block =
+                header(height).filter(found -> position == 0 || found.firstPosition() <= position);
+        if (block.isEmpty() || position == block.get().position()) {
+            return block.map(BlockHeader::stateRoot);
         }
-        Receipts receipts = receipts(height).orElseThrow();
-        Hash hash = existingHeader(height - 1).stateRoot();
-        for (int i = 0; i <= position - block.firstPosition(); i++) {
-            hash = Merkle.nodeHash(hash, receipts.leaf(i));
-        }
-        return hash;
+        return header(height - 1)
+                .flatMap(previous -> receipts(height).map(receipts -> {
+                    Hash hash = previous.stateRoot();
+                    for (int i = 0; i < position - previous.position(); i++) {
+                        hash = Merkle.nodeHash(hash, receipts.leaf(i));
+                    }
+                    return hash;
+                }));
     }
 
+    /** A header that is not kept counts as too early, which is right for every position since the last gap. */
     private long firstHeightReaching(long position, long newestHeight) {
         long low = 0;
-        long high = newestHeight;
+        long high = position == 0 ? 0 : newestHeight;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            if (existingHeader(middle).position() < position) {
+            if (header(middle).map(BlockHeader::position).orElse(0L) < position) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -137,20 +171,13 @@ final class History {
         return Optional.ofNullable(leastRecentFirst.get(height));
     }
 
-    private BlockHeader existingHeader(long height) {
+    private Optional<BlockHeader> header(long height) {
         return height == 0
-                ? genesis.header()
-                : header(height)
-                        .orElseThrow(() -> StoreException.damaged("block " + height + " is missing"))
-                        .header();
+                ? Optional.of(genesis.header())
+                : certifiedHeader(height).map(CertifiedHeader::header);
     }
 
-    private Optional<CertifiedHeader> header(long height) {
+    private Optional<CertifiedHeader> certifiedHeader(long height) {
         return disk.get(Table.BLOCK_HEADERS, height).map(bytes -> Decoder.whole(bytes, CertifiedHeader::decode));
-    }
-
-    private byte[] body(long height) {
-        return disk.get(Table.BLOCK_BODIES, height)
-                .orElseThrow(() -> StoreException.damaged("the body of block " + height + " is missing"));
     }
 }

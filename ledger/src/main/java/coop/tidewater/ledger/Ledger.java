@@ -1,11 +1,18 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Restorable;
+import coop.tidewater.ledger.snapshot.Restoration;
+import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
@@ -20,6 +27,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +36,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ordered events in; blocks, receipts and proofs out.
@@ -35,36 +45,50 @@ import java.util.concurrent.TimeUnit;
  * <p>One thread writes: it {@linkplain #apply applies} each decided round, or {@linkplain #replay replays} a peer's
  * block, and {@linkplain #certify certifies} each block when its certificate comes. Any thread may call the rest. They
  * see only certified blocks, and only those reach the disk, so nothing that was shown or saved is ever taken back.
+ *
+ * <p>A ledger that is far behind is {@linkplain #restore restored} from a snapshot. Whatever needs a part of the state
+ * that has not arrived throws {@link NotHeldException}, and changes nothing.
  */
-public final class Ledger implements AutoCloseable {
-    private final Genesis genesis;
-    private final Store store;
-    private final WriteBehind disk;
-    private final State state;
-    private final Chain chain;
-    private final History history;
-    private final ReceiptIndex index;
-    private final Archivist archivist;
+public final class Ledger implements Donor, Restorable, AutoCloseable {
+    public static final long KEEP_ALL_HISTORY = Long.MAX_VALUE;
 
-    private Ledger(Genesis genesis, Store store, Executor diskThread, Cadence cadence) {
-        Checkpoint checkpoint = Checkpoint.read(store, genesis);
+    /** How long a member can count on getting an action's receipt again. */
+    private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
+
+    private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
+
+    private final Genesis genesis;
+    private final Vault vault;
+    private final Cadence cadence;
+    private volatile @Nullable Books books;
+    /** Where the ledger stands while it has no books. */
+    private volatile Anchor lastSeen;
+
+    private @Nullable Target target;
+    /** Readers cannot stop the node, so they leave what they find for the writer. */
+    private volatile @Nullable StoreException damage;
+
+    private Ledger(Genesis genesis, Vault vault, Cadence cadence) {
+        Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
         this.genesis = genesis;
-        this.store = store;
-        this.disk = new WriteBehind(store, diskThread);
-        this.state = new State(store, disk, checkpoint.anchor(), checkpoint.postCount());
-        this.chain = new Chain(genesis, state);
-        this.history = new History(genesis, disk);
-        this.index = new ReceiptIndex(
-                disk, checkpoint.ordinal(), checkpoint.anchor().header().height());
-        this.archivist = new Archivist(checkpoint, state, disk, index, cadence);
+        this.vault = vault;
+        this.cadence = cadence;
+        this.lastSeen = checkpoint.anchor();
+        this.books = Books.open(genesis, vault, checkpoint, cadence).orElse(null);
     }
 
     /** Opens the ledger in {@code folder} at its newest certified block. The founding state is read only the first time. */
     public static Ledger open(Genesis genesis, Path foundingFolder, Path folder) {
+        return open(genesis, Optional.of(foundingFolder), folder, Cadence.STANDARD, KEEP_ALL_HISTORY);
+    }
+
+    /** Without a founding state, a new ledger {@linkplain #hasState has no state} until it is restored. */
+    public static Ledger open(
+            Genesis genesis, Optional<Path> foundingFolder, Path folder, Cadence cadence, long maxHistoryBytes) {
         RocksStore store = RocksStore.open(folder);
         try {
-            store.foundFrom(new FoundingFiles(foundingFolder));
-            return open(genesis, store, newDiskThread(), Cadence.STANDARD);
+            foundingFolder.map(FoundingFiles::new).ifPresent(store::foundFrom);
+            return open(genesis, store, newDiskThread(), cadence, maxHistoryBytes);
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -77,12 +101,15 @@ public final class Ledger implements AutoCloseable {
     }
 
     public static Ledger open(Genesis genesis, Store store, Executor diskThread, Cadence cadence) {
+        return open(genesis, store, diskThread, cadence, KEEP_ALL_HISTORY);
+    }
+
+    public static Ledger open(
+            Genesis genesis, Store store, Executor diskThread, Cadence cadence, long maxHistoryBytes) {
         try {
-            var ledger = new Ledger(genesis, store, diskThread, cadence);
-            ledger.replayOwnBlocks();
-            return ledger;
+            return new Ledger(genesis, Vault.open(genesis, store, diskThread, maxHistoryBytes), cadence);
         } catch (MalformedException | DivergenceException e) {
-            throw new StoreException("the ledger's store is damaged", e);
+            throw StoreException.damaged(String.valueOf(e.getMessage()));
         }
     }
 
@@ -92,13 +119,12 @@ public final class Ledger implements AutoCloseable {
         return new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
     }
 
-    private void replayOwnBlocks() {
-        Optional<Block> next;
-        while ((next = history.block(applied().height() + 1)).isPresent()) {
-            Chain.Link link = chain.takeCertified(chain.replay(next.get()).header());
-            archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
+    private Books books() {
+        Books held = books;
+        if (held == null) {
+            throw new NotHeldException("its state");
         }
-        archivist.sync();
+        return held;
     }
 
     // The writer
@@ -108,7 +134,7 @@ public final class Ledger implements AutoCloseable {
      * their creators submit the actions again.
      */
     public Optional<Applied> apply(long epoch, long round, long timeMillis, List<CheckedEvent> events) {
-        return chain.apply(epoch, round, timeMillis, events);
+        return books().chain().apply(epoch, round, timeMillis, events);
     }
 
     /**
@@ -118,7 +144,7 @@ public final class Ledger implements AutoCloseable {
      * @throws DivergenceException if this node computes another block
      */
     public Applied replay(Block block) {
-        return chain.replay(block);
+        return books().chain().replay(block);
     }
 
     /**
@@ -127,26 +153,79 @@ public final class Ledger implements AutoCloseable {
      * @throws DivergenceException if this node computed another block
      */
     public Receipts certify(CertifiedHeader block) {
-        disk.awaitRoom();
-        Chain.Link link = chain.takeCertified(block.header());
+        StoreException found = damage;
+        if (found != null) {
+            throw found;
+        }
+        vault.disk().awaitRoom();
+        Chain.Link link = books().chain().takeCertified(block.header());
         var receipts = new Receipts(block, link.outcomes());
-        history.cache(receipts);
-        archivist.publish(receipts, link);
+        vault.history().cache(receipts);
+        books().archivist().publish(receipts, link);
         return receipts;
     }
 
     /** Waits until every certified block would survive power loss. A block that ends an epoch does this by itself. */
     public void sync() {
-        archivist.sync();
+        books().archivist().sync();
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        if (hasState()) {
+            sync();
+            lastSeen = certified();
+            books = null;
+        }
+        target = new Target(snapshot, changes, new Restoration(vault.store(), vault.disk(), snapshot.header()));
+    }
+
+    @Override
+    public Delivery take(PieceId id, byte[] bytes) {
+        Target goal = target;
+        Delivery delivery;
+        try {
+            if (goal == null) {
+                return hasState() ? books().backfill().take(id, bytes) : Delivery.SURPLUS;
+            }
+            delivery = goal.restoration.take(id, bytes);
+        } catch (MalformedException notAPiece) {
+            return Delivery.FORGED;
+        }
+        goal.restoration.result().ifPresent(summary -> arriveAt(goal, summary));
+        return delivery;
+    }
+
+    /** Loading checks the whole state against the certified root once more, and syncs it. */
+    private void arriveAt(Target goal, StateSummary summary) {
+        Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis)
+                .restoredTo(goal.block, summary.posts().count());
+        var batch = new Batch();
+        History.save(goal.block, goal.changes, batch);
+        batch.add(checkpoint.toRun());
+        vault.disk().submit(batch);
+        vault.disk().drain();
+        books = Books.open(genesis, vault, checkpoint, cadence)
+                .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
+        target = null;
+    }
+
+    @Override
+    public Shortfall takeShortfall() {
+        if (target != null) {
+            return target.restoration.takeShortfall();
+        }
+        return hasState() ? books().backfill().takeShortfall() : new Shortfall(false, List.of(), List.of(), 0);
     }
 
     @Override
     public void close() {
-        try (store) {
+        try (Store _ = vault.store();
+                Shelf _ = vault.shelf()) {
             if (!durable().equals(certified())) {
-                archivist.startSync();
+                books().archivist().startSync();
             }
-            disk.drain();
+            vault.disk().drain();
         }
     }
 
@@ -156,60 +235,107 @@ public final class Ledger implements AutoCloseable {
         return genesis;
     }
 
+    @Override
+    public boolean hasState() {
+        return books != null;
+    }
+
     /** The newest block that this node has computed. */
     public BlockHeader applied() {
-        return chain.newest().header();
+        return books().chain().newest().header();
     }
 
     /** The roster that orders the block after {@link #applied()}. */
     public Roster roster() {
-        return chain.newest().nextRoster();
+        return books().chain().newest().nextRoster();
+    }
+
+    @Override
+    public Applied head() {
+        BlockHeader header = certified().header();
+        return new Applied(header, vault.history().rosterAfter(header));
     }
 
     /** The block that readers see. */
     public Anchor certified() {
-        return state.anchor();
+        Books held = books;
+        return held == null ? lastSeen : held.state().anchor();
     }
 
     /** The newest certified block that would survive power loss. */
     public Anchor durable() {
-        return archivist.durable();
+        Books held = books;
+        return held == null ? lastSeen : held.archivist().durable();
     }
 
     public Governance governance() {
-        return state.certifiedGovernance();
+        return books().state().certifiedGovernance();
     }
 
     /** Reads of posts may wait for the disk; the others never do. */
     public Answer read(Query<?> query) {
-        return state.read(query);
+        return reading(() -> books().state().read(query));
     }
 
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
     public Standing standing(Action action) {
-        return state.standing(action);
+        Books held = books;
+        return held == null ? Standing.OPEN : held.state().standing(action);
     }
 
     /** The receipt of one of the last 33 million actions or so. It may wait for the disk, and read a whole block. */
     public Optional<Receipt> receipt(Hash actionId) {
-        return index.search(actionId, height -> history.receipts(height).flatMap(block -> block.find(actionId)));
+        return reading(() -> books().index()
+                .search(actionId, height -> vault.history().receipts(height).flatMap(block -> block.find(actionId))));
     }
 
-    /** Consecutive certified blocks whose encodings fit in {@code maxBytes}; but at least one, if there is one. */
+    /** Whether a snapshot lately took this ledger past blocks whose receipts other nodes still give. */
+    public boolean lacksRecentReceipts() {
+        long restoredMillis = books().archivist().checkpoint().restoredMillis();
+        return restoredMillis > 0 && certified().header().timeMillis() - restoredMillis < RECEIPT_MEMORY_MILLIS;
+    }
+
     public List<Block> blocks(long fromHeight, long maxBytes) {
-        return history.blocks(fromHeight, certified().header().height(), maxBytes);
+        return blocks(fromHeight, Integer.MAX_VALUE, maxBytes);
     }
 
-    /** Empty if that position is not yet certified here. */
+    @Override
+    public List<Block> blocks(long fromHeight, int maxCount, long maxBytes) {
+        return reading(
+                () -> vault.history().blocks(fromHeight, certified().header().height(), maxCount, maxBytes));
+    }
+
+    /** Empty if that position is not yet certified here, or its block is not kept. */
     public Optional<Hash> stateHashAt(long position) {
         BlockHeader newest = certified().header();
         return position < 0 || position > newest.position()
                 ? Optional.empty()
-                : Optional.of(history.stateHashAt(position, newest.height()));
+                : reading(() -> vault.history().stateHashAt(position, newest.height()));
     }
 
-    /** The blocks that ended {@code fromEpoch} and the epochs after it, each with the roster that it named. */
+    @Override
     public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
-        return history.epochChanges(fromEpoch, maxCount);
+        return reading(() -> vault.history().epochChanges(fromEpoch, maxCount));
+    }
+
+    @Override
+    public List<Anchor> snapshots() {
+        return vault.shelf().blocks();
+    }
+
+    @Override
+    public Optional<byte[]> piece(PieceId id) {
+        return vault.shelf().piece(id);
+    }
+
+    private <T> T reading(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (StoreException e) {
+            if (e.isDamage()) {
+                damage = e;
+            }
+            throw e;
+        }
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
@@ -76,7 +77,7 @@ class StorageTest {
     }
 
     @Test
-    void aChangedRecordStopsTheStartAndAChangedBodyIsNeverServed() {
+    void neitherAChangedRecordNorAChangedBodyIsEverServed() {
         MemoryStore store = town.founded.copy();
         store.write(List.of(Run.of(Table.POST_BODIES, 4, Town.oldBody(5))));
         assertThatThrownBy(() -> Ledger.open(town.genesis, store).read(new Query.OfPost(4)))
@@ -86,7 +87,10 @@ class StorageTest {
                 Table.ACCOUNTS,
                 1,
                 Account.member(Town.keyOf(1).publicKey(), 7, 101).bytes())));
-        assertThatThrownBy(() -> Ledger.open(town.genesis, store)).hasMessageContaining("damaged");
+        Ledger ledger = Ledger.open(town.genesis, store);
+        assertThat(ledger.hasState()).isFalse();
+        assertThatThrownBy(() -> ledger.read(new Query.OfAccount(1))).isInstanceOf(NotHeldException.class);
+        assertThatThrownBy(() -> town.order(ledger)).isInstanceOf(NotHeldException.class);
     }
 
     @Test
@@ -181,6 +185,14 @@ class StorageTest {
 
         @Override
         public void sync() {}
+
+        @Override
+        public View view() {
+            return store.view();
+        }
+
+        @Override
+        public void forgetBelow(Table table, long key) {}
 
         @Override
         public void close() {}

@@ -3,13 +3,19 @@ package coop.tidewater.node;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Restorer;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -23,6 +29,7 @@ final class Applier {
     private final LogWriter log;
     private final ReplicaLoop loop;
     private final Consumer<Receipts> receipts;
+    private final Restorer restorer;
     private long trimmedHeight;
 
     Applier(
@@ -38,19 +45,23 @@ final class Applier {
         this.log = log;
         this.loop = loop;
         this.receipts = receipts;
+        this.restorer = new Restorer(ledger, loop::post);
+        thread.execute(restorer::reportShortfall);
     }
 
     void apply(Roster roster, OrderedRound round) {
-        thread.execute(() -> ledger.apply(
-                        roster.epoch(), round.round(), round.timeMillis(), signatures.finish(round.events(), roster))
-                .ifPresent(this::report));
+        thread.execute(() -> {
+            List<CheckedEvent> events = signatures.finish(round.events(), roster);
+            restorer.extend(() -> ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+                    .ifPresent(this::report));
+        });
     }
 
     void replay(Block block) {
         thread.execute(() -> {
             // A node that follows blocks has better uses for its cores than checking what they already settle.
             signatures.forgetBelow(block.header().epoch(), block.header().round());
-            report(ledger.replay(block));
+            restorer.extend(() -> report(ledger.replay(block)));
         });
     }
 
@@ -60,6 +71,14 @@ final class Applier {
             signatures.forgetBelow(certified.header().nextEpoch(), floorAfter(certified.header()));
             trimLog();
         });
+    }
+
+    void restore(Anchor snapshot, List<EpochChange> changes) {
+        thread.execute(() -> restorer.restore(snapshot, changes));
+    }
+
+    void keep(int peer, Message.Piece piece) {
+        thread.execute(() -> restorer.keep(peer, piece));
     }
 
     private void report(Applied applied) {

@@ -26,8 +26,10 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 
@@ -38,7 +40,7 @@ import java.util.concurrent.Executor;
  *   peers -- Mesh ---------+                +-- LogWriter      the event log
  *                          +-- ReplicaLoop -+-- SignaturePool  the actions' signatures
  *   clients -- ApiServer --+                +-- Applier        the ledger, whose receipts go to the ApiServer
- *                                           +-- BlockServer    history, for peers that are behind
+ *                                           +-- the donor      blocks and snapshots, for peers that are behind
  * </pre>
  */
 public final class Node implements AutoCloseable {
@@ -85,9 +87,11 @@ public final class Node implements AutoCloseable {
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
         Recovery recovery = Recovery.of(data, network, isRestored);
         keep(recovery.disk());
-        Ledger ledger = keep(Ledger.open(genesis, config.foundingState(), data.ledger()));
-        BlockHeader certified = ledger.certified().header();
-        Roster roster = ledger.roster();
+        // The founding state shares its files with the store, so it may be what was damaged.
+        Optional<Path> founding = config.foundingState().filter(_ -> !data.hasDamagedLedger());
+        Ledger ledger = keep(Ledger.open(genesis, founding, data.ledger(), config.cadence(), config.historyBytes()));
+        BlockHeader certified = ledger.head().header();
+        Roster roster = ledger.head().nextRoster();
         keep(threads);
 
         var registry = new PrometheusRegistry();
@@ -105,16 +109,24 @@ public final class Node implements AutoCloseable {
                 data::ownEventIsDurable);
         var signatures = new SignaturePool(network, checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
-        var blocks = new BlockServer(threads.start("blocks"), ledger, mesh, config.uplinkBytesPerSecond());
+
         var notary = new KeyNotary(keys);
-        var effects = new RealEffects(mesh, blocks, log, signatures, applier, notary, loop, threads);
+        var effects =
+                new RealEffects(mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
 
         long seed = new SecureRandom().nextLong();
-        var start =
-                new Start(network, config.id(), certified, roster, recovery.events(), recovery.diskIsOriginal(), seed);
+        var start = new Start(
+                network,
+                config.id(),
+                certified,
+                roster,
+                ledger.hasState(),
+                recovery.events(),
+                recovery.diskIsOriginal(),
+                seed);
         announce(genesis, start, keys);
-        var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking());
+        var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         var replica = new Replica(start, settings, notary, clock, tapped);
         new Metrics(registry).watch(effects, replica.tally(), ledger);
@@ -153,6 +165,15 @@ public final class Node implements AutoCloseable {
 
     public NodeStatus status() {
         return host.status();
+    }
+
+    void halt(String reason) {
+        threads.halt(reason);
+    }
+
+    /** What was thrown, if that is why the node has halted. */
+    Optional<Throwable> failure() {
+        return threads.cause();
     }
 
     private <T extends AutoCloseable> T keep(T part) {

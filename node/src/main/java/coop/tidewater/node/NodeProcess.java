@@ -3,11 +3,14 @@ package coop.tidewater.node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /** A process that is one node. */
 public final class NodeProcess {
     private static final String LOG_FORMAT = "%1$tF %1$tT.%1$tL %4$s %5$s%6$s%n";
+
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(200);
 
     private NodeProcess() {}
 
@@ -33,13 +36,17 @@ public final class NodeProcess {
 
     /**
      * Runs until the process is ended, in whatever way: being killed is the normal way to stop. A node that has halted
-     * stays up, to say why, and so that no supervisor restarts it before a person has looked.
+     * and cannot mend itself stays up, to say why, and so that no supervisor restarts it before a person has looked.
      */
     public static void run(Path configFile, boolean isRestored) {
         if (System.getProperty("java.util.logging.config.file") == null) {
             System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
         }
-        Node.start(NodeConfig.read(configFile), isRestored);
-        new Semaphore(0).acquireUninterruptibly();
+        NodeConfig config = NodeConfig.read(configFile);
+        var supervisor = new Supervisor(config, isRestored, config.dataFolder().toFile()::getUsableSpace);
+        while (true) {
+            LockSupport.parkNanos(TEND_INTERVAL.toNanos());
+            supervisor.tend();
+        }
     }
 }

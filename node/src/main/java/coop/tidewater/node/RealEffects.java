@@ -3,21 +3,29 @@ package coop.tidewater.node;
 import static java.lang.System.Logger.Level.INFO;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.DivergenceException;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.core.Effects;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Hands each of the replica's wishes to the part whose thread carries it out.
  */
 record RealEffects(
         Mesh mesh,
-        BlockServer blocks,
+        Ledger ledger,
+        Executor donorThread,
         LogWriter log,
         SignaturePool signatures,
         Applier applier,
@@ -38,8 +46,11 @@ record RealEffects(
     }
 
     @Override
-    public void serve(int peer, Message.Fetch request) {
-        blocks.serve(peer, request);
+    public void serve(int peer, Message.Request request) {
+        donorThread.execute(() -> {
+            Message.Answer answer = request.answerFrom(ledger);
+            loop.post(replica -> replica.served(peer, answer));
+        });
     }
 
     @Override
@@ -80,6 +91,21 @@ record RealEffects(
     @Override
     public void certify(CertifiedHeader certified) {
         applier.certify(certified);
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        applier.restore(snapshot, changes);
+    }
+
+    @Override
+    public void keep(int peer, Message.Piece piece) {
+        applier.keep(peer, piece);
+    }
+
+    @Override
+    public void diverged(BlockHeader own, CertifiedHeader certified) {
+        threads.fail(new DivergenceException(own, certified.header()));
     }
 
     @Override

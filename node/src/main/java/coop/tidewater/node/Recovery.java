@@ -3,7 +3,6 @@ package coop.tidewater.node;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.node.config.DataFolder;
-import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.log.CorruptLogException;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.node.log.FolderDisk;
@@ -26,13 +25,8 @@ record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskI
         try {
             return read(data, network);
         } catch (CorruptLogException damage) {
-            if (!isRestored) {
-                throw new SetupException(
-                        damage.getMessage() + ". Check the disk. Then start once with --restored, which sets the log"
-                                + " aside and catches up from the other nodes.",
-                        damage);
-            }
-            LOG.log(WARNING, damage.getMessage() + "; it is kept in " + data.setEventsAside());
+            data.declareRestored();
+            LOG.log(WARNING, damage.getMessage() + "; it is kept in " + data.setEventsAside() + ". Check the disk");
             return read(data, network);
         }
     }

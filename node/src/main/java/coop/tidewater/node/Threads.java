@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's working threads, which stop together. An exception that gets out of any task is a broken invariant or a
@@ -22,6 +23,7 @@ final class Threads implements AutoCloseable {
     private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> halt = new CompletableFuture<>();
     private volatile boolean isStopped;
+    private volatile @Nullable Throwable cause;
 
     /** One thread, which runs tasks in the order given. Whoever gives it tasks keeps their number bounded. */
     Executor start(String name) {
@@ -52,9 +54,19 @@ final class Threads implements AutoCloseable {
             if (!isStopped) {
                 isStopped = true;
                 LOG.log(ERROR, "the " + name + " thread failed", failure);
-                halt(failure.getMessage() == null ? failure.toString() : failure.getMessage());
+                fail(failure);
             }
         }
+    }
+
+    void fail(Throwable failure) {
+        cause = failure;
+        halt(failure.getMessage() == null ? failure.toString() : failure.getMessage());
+    }
+
+    /** What was thrown, if that is why they halted. */
+    Optional<Throwable> cause() {
+        return Optional.ofNullable(cause);
     }
 
     void halt(String reason) {

@@ -3,7 +3,6 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.NodeClient;
-import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +57,7 @@ class NetworkTest {
     }
 
     @Test
-    void aCorruptLogStopsTheStartUntilTheNodeIsDeclaredRestored() throws Exception {
+    void aCorruptLogIsSetAsideAndTheNodeCatchesUpAsIfRestored() throws Exception {
         network.kill(2);
         Path segment = newestSegmentOf(2);
         byte[] bytes = Files.readAllBytes(segment);
@@ -66,18 +65,15 @@ class NetworkTest {
         Files.write(segment, bytes);
 
         network.start(2);
-        assertThat(network.awaitExit(2)).isEqualTo(1);
-        assertThat(network.outputOf(2)).contains("the event log is corrupt", segment.getFileName() + "", "--restored");
-
-        try (var restored = Node.start(NodeConfig.read(network.node(2).configFile()), true)) {
-            payer.awaitReceiptsFrom(ALL);
-            awaitSigning(2);
-            network.kill(0);
-            payer.awaitReceiptsFrom(1, 2, 3);
-            network.start(0);
-            payer.stopAndCheck();
-            assertThat(restored.status().isServing()).isTrue();
-        }
+        payer.awaitReceiptsFrom(ALL);
+        assertThat(network.outputOf(2))
+                .contains("the event log is corrupt", segment.getFileName() + "", "events-damaged-");
+        awaitSigning(2);
+        network.kill(0);
+        payer.awaitReceiptsFrom(1, 2, 3);
+        network.start(0);
+        payer.stopAndCheck();
+        assertThat(network.metricsOf(2)).contains("{what=\"starts_ahead\"} 1", "{what=\"starts_from_disk\"} 0");
     }
 
     @Test

@@ -57,7 +57,7 @@ final class Forger implements Middleman {
         boolean isHistory = switch (message) {
             case Sketch sketch -> !insider.isOwn(sketch.ref());
             case Vouch _, Message.Share _, Message.Parcel _, Message.Declined _ -> false;
-            case Message.Pull _, Message.Fetch _, Message.Status _, Message.Echo _ -> false;
+            case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> false;
             default -> true;
         };
         links.pass(peer, isHistory && insider.random().nextBoolean() ? altered(message, insider) : message);

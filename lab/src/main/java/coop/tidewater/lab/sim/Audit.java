@@ -16,7 +16,6 @@ import java.util.stream.LongStream;
 
 /** The checks at the end of a run: what clients were told, against the final order and state. */
 final class Audit {
-    private static final int BLOCKS_AT_ONCE_BYTES = 8 << 20;
 
     private record Use(Hash action, long height) {}
 
@@ -38,19 +37,18 @@ final class Audit {
         audit.readOrder();
         world.crowds().forEach(audit::checkAnswers);
         audit.countCredits();
+        world.honestMachines().forEach(machine -> machine.books().readEveryPost());
     }
 
     private void readOrder() {
-        for (long height = 1; height <= books.certified().height(); ) {
-            for (Block block : books.blocks(height, BLOCKS_AT_ONCE_BYTES)) {
-                height++;
-                for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
-                    Action action = entry.action();
-                    order.add(action.id());
-                    var use = new Use(action.id(), block.header().height());
-                    if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
-                        referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
-                    }
+        for (long height = 1; height <= books.certified().height(); height++) {
+            Block block = referee.block(height);
+            for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
+                Action action = entry.action();
+                order.add(action.id());
+                var use = new Use(action.id(), block.header().height());
+                if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
+                    referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
                 }
             }
         }

@@ -5,8 +5,10 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Tally;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** What an onlooker notes down during a run. */
@@ -44,10 +46,14 @@ final class Chronicle {
         }
     }
 
+    /** When a node that was down first answered reads and took actions again, and what it had received by then. */
+    record Comeback(long micros, long bytesIn) {}
+
     private final World world;
     private final Consumer<Second> onlooker;
     private final List<Second> seconds = new ArrayList<>();
     private final List<Meters> aroundPeak = new ArrayList<>();
+    private final Map<Integer, Comeback> comebacks = new TreeMap<>();
     private int maxEventsHeld;
     private long eventsHeldInAll;
     private long lastGrowthMicros;
@@ -85,6 +91,9 @@ final class Chronicle {
         } else if (receipts > receiptsWhenHealed) {
             receiptsResumedMicros = Math.min(receiptsResumedMicros, nowMicros);
         }
+        if (nowMicros > world.plan().healedMicros() && world.plan().healedMicros() > 0) {
+            noteComebacks(nowMicros);
+        }
         if (nowMicros % Micros.PER_SECOND == 0) {
             seconds.add(new Second(
                     seconds.size(),
@@ -96,6 +105,22 @@ final class Chronicle {
                     world.crowds().stream().mapToLong(Crowd::errandsOpen).sum()));
             onlooker.accept(seconds.getLast());
         }
+    }
+
+    private void noteComebacks(long nowMicros) {
+        for (Machine machine : world.honestMachines()) {
+            if (!comebacks.containsKey(machine.id())
+                    && world.plan().isUnderFault(machine.id(), world.plan().healedMicros() - 1)
+                    && machine.progress().filter(Progress::isCurrent).isPresent()) {
+                comebacks.put(
+                        machine.id(),
+                        new Comeback(nowMicros, machine.port().downlink().bytes()));
+            }
+        }
+    }
+
+    Collection<Comeback> comebacks() {
+        return comebacks.values();
     }
 
     List<Second> seconds() {

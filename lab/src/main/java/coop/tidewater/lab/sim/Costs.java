@@ -1,6 +1,8 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.node.core.Message;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,6 +31,13 @@ record Costs(long syncMicros, double applyMicrosPerItem) {
 
     long certifyMicros(int shares) {
         return BLS_CHECK_MICROS + shares * BLS_ADD_MICROS;
+    }
+
+    /** A manifest stands for comparing the disk with it, and for loading the state at the end. */
+    long keepMicros(Message.Piece piece) {
+        double items =
+                piece.id().kind() == PieceId.Kind.MANIFEST ? piece.sizeBytes() * 14.0 : piece.sizeBytes() / 300.0;
+        return Math.round(items * applyMicrosPerItem);
     }
 
     long screenMicros(int items) {

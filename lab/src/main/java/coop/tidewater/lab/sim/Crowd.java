@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
 final class Crowd {
     private static final long MAX_RESUBMIT_MICROS = Micros.ofMillis(500);
 
+    /** Of the posts of a random run. */
+    private static final double ERASING_SHARE = 0.2;
+
     /** A node has said that the action's number is used, and had no receipt for it. */
     record Closure(Action action, Fate.Closed fate) {}
 
@@ -119,8 +122,16 @@ final class Crowd {
         return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
     }
 
-    private static Operation operationOf(Intent intent) {
+    /** Erasing is the one way to change an old post, which a node that is back from a snapshot may not hold yet. */
+    private Operation eraseOldPostOf(int author) {
+        int members = plan.population().members();
+        return new Operation.Erase(author + (long) members * random.nextInt(Foundation.OLD_POSTS / members));
+    }
+
+    private Operation operationOf(Intent intent) {
         return switch (intent) {
+            case Intent.Post post
+            when plan.isRealistic() && random.nextDouble() < ERASING_SHARE -> eraseOldPostOf(post.signer());
             case Intent.Transfer transfer -> new Operation.Transfer(transfer.recipient(), 1);
             case Intent.Post post -> new Operation.Publish(post.space(), new byte[post.bodyBytes()]);
             case Intent.Join join -> new Operation.Join(join.space());

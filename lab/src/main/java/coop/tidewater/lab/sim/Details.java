@@ -44,6 +44,18 @@ record Details(World world, Chronicle chronicle, Waits waits) {
                     "first_receipt_s_after_healing",
                     Micros.toSeconds(chronicle.receiptsResumedMicros() - plan.healedMicros()));
         }
+        if (!chronicle.comebacks().isEmpty()) {
+            json.putObject("comebacks")
+                    .put("nodes", chronicle.comebacks().size())
+                    .set(
+                            "seconds_to_serve",
+                            Json.medianAndMax(chronicle.comebacks().stream()
+                                    .mapToDouble(back -> Micros.toSeconds(back.micros() - plan.healedMicros()))))
+                    .set(
+                            "mb_received_by_then",
+                            Json.medianAndMax(
+                                    chronicle.comebacks().stream().mapToDouble(back -> back.bytesIn() / 1e6)));
+        }
         addTimeline(json.putArray("timeline"));
         return json;
     }

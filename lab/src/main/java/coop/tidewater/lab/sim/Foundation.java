@@ -6,23 +6,42 @@ import coop.tidewater.lab.sim.store.RealBooks;
 import coop.tidewater.lab.sim.store.RealLogbook;
 import coop.tidewater.lab.sim.store.StandInHistory;
 import coop.tidewater.lab.sim.store.StandInLogbook;
+import coop.tidewater.lab.sim.store.Upkeep;
 import coop.tidewater.lab.workload.Population;
+import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.node.core.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A founded network: its genesis, and a way to give each node its disk. */
+/**
+ * A founded network: its genesis, and a way to give each node its disk.
+ *
+ * @param emptyBooks lack even the founding state
+ */
 record Foundation(
-        Genesis genesis, Function<RandomGenerator, Books> books, Function<RandomGenerator, Logbook> logbooks) {
+        Genesis genesis,
+        ReplayLimit replayLimit,
+        Function<RandomGenerator, Books> books,
+        Function<RandomGenerator, Books> emptyBooks,
+        Function<RandomGenerator, Logbook> logbooks) {
     /** Few, so that some transfers fail for want of funds, and the order matters. */
     static final long CREDITS_EACH = 3;
+
+    /** Over two pages. The members wrote them in turn. */
+    static final int OLD_POSTS = 600;
+
+    /** A scenario's outage is short, and stands for a long one. */
+    private static final ReplayLimit SCENARIO_LIMIT = new ReplayLimit(
+            Cadence.STANDARD.actionsPerCheckpoint(), ReplayLimit.STANDARD.blocks(), ReplayLimit.STANDARD.stuckMillis());
 
     private static final long FOUNDED_MILLIS = 1_800_000_000_000L;
     private static final String NAME = "simulated";
@@ -31,16 +50,19 @@ record Foundation(
         var roster = new Roster(
                 0,
                 IntStream.range(0, plan.nodes()).mapToObj(CheapNotary::seatOf).toList());
-        return plan.isRealistic() ? real(plan.population(), roster) : standIn(roster);
+        return plan.isRealistic()
+                ? real(plan.population(), roster, Upkeep.random(new SplittableRandom(~plan.seed())))
+                : standIn(roster);
     }
 
     private static Foundation standIn(Roster roster) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, Genesis.Discipline.STANDARD, Hash.ZERO);
         var history = new StandInHistory(genesis, CheapNotary::verifies);
-        return new Foundation(genesis, _ -> history.newBooks(), _ -> new StandInLogbook());
+        return new Foundation(
+                genesis, SCENARIO_LIMIT, _ -> history.newBooks(), _ -> history.newBooks(), _ -> new StandInLogbook());
     }
 
-    private static Foundation real(Population population, Roster roster) {
+    private static Foundation real(Population population, Roster roster, Upkeep upkeep) {
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             for (int person = 0; person < population.people(); person++) {
@@ -53,10 +75,15 @@ record Foundation(
                     founding.grant(population.otherIn(space, other), space, Role.MEMBER);
                 }
             }
+            for (int post = 0; post < OLD_POSTS; post++) {
+                founding.addPost(0, post % population.members(), new byte[] {(byte) post});
+            }
             Genesis genesis = founding.finish(NAME, roster, Genesis.Discipline.STANDARD);
             return new Foundation(
                     genesis,
-                    random -> new RealBooks(genesis, store.copy(), CheapNotary::verifies, random),
+                    upkeep.replayLimit(),
+                    random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary::verifies, random),
+                    random -> new RealBooks(genesis, new MemoryStore(), upkeep, CheapNotary::verifies, random),
                     random -> new RealLogbook(genesis.hash(), random));
         }
     }

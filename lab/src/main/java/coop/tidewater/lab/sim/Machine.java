@@ -8,6 +8,7 @@ import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Clock;
 import coop.tidewater.node.core.Progress;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -15,17 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's computer: what outlasts its process. */
 final class Machine implements Clock {
+    private record Backup(Logbook logbook, Books books, boolean isOriginal) {}
+
     private final World world;
     private final int id;
     private final Agenda agenda;
     private final SplittableRandom random;
     private final Port port;
-    private final Logbook logbook;
-    private final Books books;
+
     private final Conduct conduct;
     private final Counts pastCounts = new Counts();
 
     private @Nullable NodeProcess process;
+    private Logbook logbook;
+    private Books books;
+    private @Nullable Backup backup;
+    private boolean diskIsOriginal = true;
     private Middleman middleman = Middleman.NONE;
     private boolean isHonest = true;
     private int reasonsToBeDown = 1;
@@ -62,6 +68,30 @@ final class Machine implements Clock {
             pastCounts.add("power_losses_with_unsynced_events", logbook.losePower() ? 1 : 0);
             pastCounts.add("power_losses_with_unsynced_blocks", books.losePower() ? 1 : 0);
         }
+    }
+
+    void backUp() {
+        backup = new Backup(logbook.copy(), books.copy(), diskIsOriginal);
+    }
+
+    /** Nobody tells the node. Only while it is down. */
+    void restoreBackup() {
+        Backup old = Objects.requireNonNull(backup);
+        logbook = old.logbook.copy();
+        books = old.books.copy();
+        diskIsOriginal = old.isOriginal;
+    }
+
+    /** Only while it is down. */
+    void wipe(boolean keepsFoundingState) {
+        Foundation foundation = world.foundation();
+        logbook = foundation.logbooks().apply(random.split());
+        books = (keepsFoundingState ? foundation.books() : foundation.emptyBooks()).apply(random.split());
+        diskIsOriginal = false;
+    }
+
+    boolean diskIsOriginal() {
+        return diskIsOriginal;
     }
 
     void freeze() {

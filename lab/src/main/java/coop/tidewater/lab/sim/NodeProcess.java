@@ -10,13 +10,16 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Effects;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.Restorer;
 import coop.tidewater.node.core.Start;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +29,9 @@ final class NodeProcess implements Effects, Port.Listener {
     /** Inputs that come this close together are one run, after which the replica ticks. */
     private static final long RUN_MICROS = 500;
 
+    /** To read an answer for a peer from the disk. */
+    private static final long READ_MICROS = 1_000;
+
     private static final long TEND_MICROS = Micros.ofMillis(100);
 
     private final World world;
@@ -34,7 +40,9 @@ final class NodeProcess implements Effects, Port.Listener {
     private final Costs costs;
     private final Books books;
     private final Scribe scribe;
+    private final WatchedNotary notary;
     private final Replica replica;
+    private final Restorer restorer;
     private final Desk desk;
     private final Middleman.Channel toLinks;
     private final Middleman.Channel toReplica;
@@ -52,6 +60,7 @@ final class NodeProcess implements Effects, Port.Listener {
         this.agenda = machine.agenda();
         this.costs = world.plan().costs();
         this.books = machine.books();
+        this.notary = new WatchedNotary(new CheapNotary(CheapNotary.seatOf(machine.id())));
         Books.Head head = books.open();
         roster = head.nextRoster();
         toLinks = machine.port()::send;
@@ -61,12 +70,17 @@ final class NodeProcess implements Effects, Port.Listener {
                 machine.id(),
                 head.header(),
                 roster,
+                books.hasState(),
                 scribe.open(),
-                true,
+                machine.diskIsOriginal(),
                 machine.random().nextLong());
-        replica =
-                new Replica(start, world.settings(), new CheapNotary(CheapNotary.seatOf(machine.id())), machine, this);
+        replica = new Replica(start, world.settings(), notary, machine, this);
         toReplica = replica::receive;
+        restorer = new Restorer(books, input -> {
+            input.accept(replica);
+            tickSoon();
+        });
+        restorer.reportShortfall();
         desk = new Desk(world, machine, replica);
         later(machine.random().nextLong(TEND_MICROS), this::tendLinks);
         tickSoon();
@@ -179,22 +193,32 @@ final class NodeProcess implements Effects, Port.Listener {
     }
 
     @Override
-    public void serve(int peer, Message.Fetch request) {
-        onApplier(0, () -> {
-            List<Block> blocks = books.blocks(request.fromHeight(), Message.Blocks.TARGET_BYTES).stream()
-                    .limit(Message.Blocks.MAX_BLOCKS)
-                    .map(block -> block.header().height() < request.bodiesFromHeight()
-                            ? new Block(block.certified(), new byte[0])
-                            : block)
-                    .toList();
-            send(peer, new Message.Blocks(blocks));
+    public void serve(int peer, Message.Request request) {
+        later(READ_MICROS, () -> {
+            replica.served(peer, request.answerFrom(books));
+            tickSoon();
         });
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        onApplier(0, () -> restorer.restore(snapshot, changes));
+    }
+
+    @Override
+    public void keep(int peer, Message.Piece piece) {
+        onApplier(costs.keepMicros(piece), () -> restorer.keep(peer, piece));
+    }
+
+    @Override
+    public void diverged(BlockHeader own, CertifiedHeader certified) {
+        halt("it made " + own + " but the network certified " + certified);
     }
 
     @Override
     public void log(Event event) {
         machine.middleman().logged(event);
-        scribe.append(event, event.creator() == roster.creatorOf(machine.id()));
+        scribe.append(event, notary.hasJustSigned(event));
     }
 
     @Override
@@ -241,15 +265,17 @@ final class NodeProcess implements Effects, Port.Listener {
                 .sum();
         onApplier(
                 costs.applyMicros(items),
-                () -> books.apply(orderers, round).ifPresent(head -> {
+                () -> restorer.extend(() -> books.apply(orderers, round).ifPresent(head -> {
                     machine.conduct().decided(head.header().height(), decidingEvents);
                     applied(head);
-                }));
+                })));
     }
 
     @Override
     public void replay(Block block) {
-        onApplier(costs.applyMicros(block.header().actionCount()), () -> applied(books.replay(block)));
+        onApplier(
+                costs.applyMicros(block.header().actionCount()),
+                () -> restorer.extend(() -> applied(books.replay(block))));
     }
 
     private void applied(Books.Head head) {
@@ -262,6 +288,7 @@ final class NodeProcess implements Effects, Port.Listener {
     public void certify(CertifiedHeader certified) {
         onApplier(costs.certifyMicros(roster.supermajority()), () -> {
             books.certify(certified);
+            world.referee().certified(certified.header().height(), books);
             desk.review();
             BlockHeader durable = books.durable();
             machine.logbook()

@@ -8,6 +8,7 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.core.Pace;
+import java.util.ArrayList;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -56,6 +57,11 @@ final class RandomPlan {
         Pace pace = pace();
         Topology topology = topology();
         long startMicros = Micros.ofMillis(dice.from(0, 3_000));
+        long endMicros = startMicros + Micros.ofSeconds(seconds);
+        var spells = new ArrayList<>(new RandomTroubles(dice, nodes, topology, endMicros).draw());
+        if (dice.chance(0.4)) {
+            spells.addAll(new RandomReturns(dice, nodes, endMicros).draw());
+        }
         return new Plan(
                 seed,
                 new Population(workload, nodes),
@@ -65,7 +71,7 @@ final class RandomPlan {
                 new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500)),
                 true,
                 startMicros,
-                new RandomTroubles(dice, nodes, topology, startMicros + Micros.ofSeconds(seconds)).draw(),
+                spells,
                 0,
                 dice.chance(0.2) ? 0.5 : 0);
     }

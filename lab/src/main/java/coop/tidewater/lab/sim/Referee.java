@@ -3,18 +3,24 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Checks the promises that span nodes, as the run goes. Any thread may tell it what it saw. */
 final class Referee {
     private final Findings findings = new Findings();
     private final Map<Long, BlockHeader> agreed = new ConcurrentHashMap<>();
+
+    /** No one node need hold them all. */
+    private final Map<Long, Block> certified = new ConcurrentHashMap<>();
 
     /** While no supermajority is together, the highest round that an event may have. */
     private long roundLimit = Long.MAX_VALUE;
@@ -33,6 +39,14 @@ final class Referee {
         if (earlier != null && !earlier.equals(header)) {
             broken(Promise.P2, "node " + node + " made " + header + " where another made " + earlier);
         }
+    }
+
+    void certified(long height, Books books) {
+        certified.computeIfAbsent(height, _ -> books.blocks(height, 1, 1).getFirst());
+    }
+
+    Block block(long height) {
+        return Objects.requireNonNull(certified.get(height));
     }
 
     /** A client rejects an answer from before its receipt. Any other must be of the agreed order, and show the action. */

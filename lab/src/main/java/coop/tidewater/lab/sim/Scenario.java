@@ -31,6 +31,8 @@ enum Scenario {
     HOT_NODE,
     /** The busiest node's uplink is a fifth of what it was told, while a third of its peers are down. */
     WEAK_UPLINK,
+    /** A tenth of the nodes, down from the start, come back together a sixth into the peak, and take a snapshot. */
+    RETURN,
     /** The network is split in half for ten minutes, under normal load. */
     STALL;
 
@@ -83,7 +85,9 @@ enum Scenario {
         long fromMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(1));
         long untilMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(2));
         List<Plan.Spell> spells = troubles(nodes, watched, new SplittableRandom(seed).split()).stream()
-                .map(trouble -> new Plan.Spell(fromMicros, untilMicros, trouble))
+                .map(trouble -> this == RETURN
+                        ? new Plan.Spell(START_MICROS, fromMicros + (untilMicros - fromMicros) / 6, trouble)
+                        : new Plan.Spell(fromMicros, untilMicros, trouble))
                 .toList();
         return new Plan(
                 seed,
@@ -110,6 +114,7 @@ enum Scenario {
         return switch (this) {
             case PEAK -> List.of();
             case THIRD_DOWN -> List.of(new Trouble.Crash(third, false));
+            case RETURN -> List.of(new Trouble.Crash(shuffled.subList(0, Math.max(1, nodes / 10)), false));
             case SLOW_THIRD -> List.of(new Trouble.PoorLink(third, Conditions.TARGET.withDelay(Micros.ofMillis(400))));
             case LOSSY -> List.of(new Trouble.PoorNetwork(Conditions.TARGET.withLoss(0.01)));
             case HOT_NODE -> List.of(new Trouble.Crash(thirdOfPeers, false));

@@ -28,6 +28,63 @@ sealed interface Trouble {
         }
     }
 
+    /** The nodes' disks are copied, for a later {@link LostDisk}. */
+    record Backup(List<Integer> owners) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines(owners).forEach(Machine::backUp);
+        }
+
+        @Override
+        public void end(World world) {}
+    }
+
+    /** The process is killed, and at the end it starts again on a disk that is not as it left it. */
+    record LostDisk(List<Integer> nodes, Loss loss) implements Trouble {
+        enum Loss {
+            OLD_COPY,
+            ONLY_THE_FOUNDING_STATE,
+            EMPTY,
+            WRONG_RECORD
+        }
+
+        @Override
+        public void begin(World world) {
+            for (Machine machine : world.machines(nodes)) {
+                machine.stop(false);
+                switch (loss) {
+                    case OLD_COPY -> machine.restoreBackup();
+                    case ONLY_THE_FOUNDING_STATE -> machine.wipe(true);
+                    case EMPTY -> machine.wipe(false);
+                    case WRONG_RECORD -> machine.books().damage();
+                }
+            }
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(Machine::start);
+        }
+    }
+
+    /** From then on, and to the end of the run, the nodes are {@link FalseDonor}s. */
+    record FalseDonors(List<Integer> nodes) implements Trouble {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes)
+                    .forEach(machine ->
+                            machine.corrupt(new FalseDonor(machine.random().split())));
+        }
+
+        @Override
+        public void end(World world) {}
+    }
+
     record Pause(List<Integer> nodes) implements Trouble {
         @Override
         public void begin(World world) {

@@ -17,6 +17,7 @@ final class World {
     private static final int CROWDS_AT_SCALE = 4;
 
     private final Plan plan;
+    private final Foundation foundation;
     private final Genesis genesis;
     private final Settings settings;
     private final Network network;
@@ -28,10 +29,11 @@ final class World {
 
     World(Plan plan, Scheduler scheduler) {
         this.plan = plan;
-        Foundation foundation = Foundation.of(plan);
+        foundation = Foundation.of(plan);
         genesis = foundation.genesis();
         verdicts = new Verdicts(genesis.hash());
-        settings = new Settings(plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo());
+        settings = new Settings(
+                plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), foundation.replayLimit());
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         draws = plan.workload().phases().stream()
                 .map(phase -> new Draws(plan.population(), phase.traffic()))
@@ -55,6 +57,10 @@ final class World {
 
     Plan plan() {
         return plan;
+    }
+
+    Foundation foundation() {
+        return foundation;
     }
 
     Genesis genesis() {

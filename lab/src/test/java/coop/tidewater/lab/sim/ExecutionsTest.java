@@ -6,6 +6,7 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package coop.tidewater.ledger.state;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.ledger.tree.TrailingTree;
 import coop.tidewater.protocol.proof.StateProof;
@@ -34,6 +34,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private final RecordCells certified = new RecordCells();
     private final Deque<Run> uncertifiedNewestFirst = new ArrayDeque<>();
     private Map<Long, T> touched = new HashMap<>();
+    private Map<Long, T> read = new HashMap<>();
     private long count;
 
     HotArray(Store store, Table table, Function<Decoder, T> decode) {
@@ -41,7 +42,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         this.decode = decode;
         store.scan(table, records -> {
             if (records.size() > 0 && records.key(records.size() - 1) != certified.size() + records.size() - 1L) {
-                throw StoreException.damaged("records are missing from " + table);
+                throw new NotHeldException("its state");
             }
             certified.set(records);
             tree.load(Nodes.hashing(records));
@@ -49,10 +50,17 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         this.count = certified.size();
     }
 
-    /** A record is decoded once in a block. Whether it was changed is not tracked: writing it back does no harm. */
+    /**
+     * Only a record that is set counts among a block's changes. An action that takes no position sets none, so a block
+     * has the same changes whether it is applied or replayed, and every node takes its checkpoints at the same blocks.
+     */
     @Override
     public Optional<T> get(long number) {
-        return number < count ? Optional.of(touched.computeIfAbsent(number, this::untouched)) : Optional.empty();
+        T changed = touched.get(number);
+        if (changed != null) {
+            return Optional.of(changed);
+        }
+        return number < count ? Optional.of(read.computeIfAbsent(number, this::untouched)) : Optional.empty();
     }
 
     void prefetch(int count, IntToLongFunction numbers) {
@@ -82,6 +90,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             changes.add(number, Objects.requireNonNull(touched.get(number))::encode);
         }
         touched = HashMap.newHashMap(touched.size());
+        read = HashMap.newHashMap(read.size());
         uncertifiedNewestFirst.addFirst(changes.build());
         return new StateSummary.Extent(count, tree.apply(Nodes.hashing(uncertifiedNewestFirst.getFirst())));
     }
@@ -92,6 +101,10 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         certified.set(changes);
         tree.certifyOldest();
         return changes;
+    }
+
+    DenseTree certifiedTree() {
+        return tree.certified();
     }
 
     StateSummary.Extent certifiedExtent() {

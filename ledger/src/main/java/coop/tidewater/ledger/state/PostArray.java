@@ -10,6 +10,8 @@ import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.ledger.tree.TrailingTree;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.Post;
@@ -30,7 +32,7 @@ import java.util.stream.Stream;
  * and one more: certified pages stay in memory until a checkpoint saves them.
  */
 final class PostArray implements Records.Posts {
-    private record Changes(Run pages, Run pageRoots, Run bodies) {}
+    private record Changes(Run pages, Run pageRoots, Run bodies, Run erasures) {}
 
     private final WriteBehind disk;
     private final TrailingTree pageTree = new TrailingTree();
@@ -38,6 +40,8 @@ final class PostArray implements Records.Posts {
     private final Deque<Changes> uncertifiedNewestFirst = new ArrayDeque<>();
     private final SortedMap<Long, Post> changedPosts = new TreeMap<>();
     private final SortedMap<Long, byte[]> changedBodies = new TreeMap<>();
+    private final SortedMap<Long, byte[]> erasedBodies = new TreeMap<>();
+    private final MissingPages missing;
     private long count;
     private long sealedCount;
 
@@ -45,6 +49,7 @@ final class PostArray implements Records.Posts {
         this.disk = disk;
         this.count = count;
         this.sealedCount = count;
+        this.missing = new MissingPages(store);
         store.scan(Table.POST_PAGE_ROOTS, roots -> pageTree.load(Nodes.of(roots)));
     }
 
@@ -67,7 +72,25 @@ final class PostArray implements Records.Posts {
     @Override
     public void erase(long number, Post erased) {
         changedPosts.put(number, erased);
-        changedBodies.put(number, new byte[0]);
+        changedBodies.remove(number);
+        erasedBodies.put(number, new byte[0]);
+    }
+
+    MissingPages missing() {
+        return missing;
+    }
+
+    /** Throws unless every page is held that these actions could change. */
+    void requirePagesFor(List<Action> actions) {
+        if (missing.count() > 0) {
+            missing.requireToChange(actions.stream()
+                    .mapToLong(action -> switch (action.operation()) {
+                        case Operation.Erase(long post) when post < count -> post;
+                        case Operation.Publish _ -> count;
+                        default -> Post.NONE;
+                    })
+                    .filter(post -> post != Post.NONE));
+        }
     }
 
     /** A page as the block before the open one left it. */
@@ -93,8 +116,13 @@ final class PostArray implements Records.Posts {
             roots.add(number, page.root()::encode);
             onPage.clear();
         }
-        var changes = new Changes(pages.build(), roots.build(), Run.of(Table.POST_BODIES, changedBodies));
+        var changes = new Changes(
+                pages.build(),
+                roots.build(),
+                Run.of(Table.POST_BODIES, changedBodies),
+                Run.of(Table.POST_BODIES, erasedBodies));
         changedBodies.clear();
+        erasedBodies.clear();
         sealedCount = count;
         uncertifiedNewestFirst.addFirst(changes);
         return new StateSummary.Extent(count, pageTree.apply(Nodes.of(changes.pageRoots)));
@@ -107,6 +135,8 @@ final class PostArray implements Records.Posts {
             unsavedPages.put(changes.pages.key(i), changes.pages.value(i));
         }
         withBlock.add(changes.bodies);
+        // A body goes only with its page, so that the last checkpoint can always be served whole.
+        atCheckpoint.add(changes.erasures);
         atCheckpoint.add(changes.pages);
         atCheckpoint.add(changes.pageRoots);
     }
@@ -115,12 +145,14 @@ final class PostArray implements Records.Posts {
         unsavedPages.clear();
     }
 
-    Hash certifiedRoot() {
-        return pageTree.certified().root();
+    /** Its leaves are the pages' roots. */
+    DenseTree certifiedTree() {
+        return pageTree.certified();
     }
 
     /** Takes what memory holds of a certified post's proof. */
     Lookup lookUp(long number) {
+        missing.requireToRead(number);
         int page = (int) PostPage.numberOf(number);
         DenseTree tree = pageTree.certified();
         return new Lookup(number, tree.leaf(page), tree.path(page), Optional.ofNullable(unsavedPages.get((long) page)));
@@ -133,14 +165,22 @@ final class PostArray implements Records.Posts {
      * if the disk does not hold what the lookup saw.
      */
     Optional<StateProof> complete(StateProof proof, Lookup lookup) {
-        byte[] body = disk.get(Table.POST_BODIES, lookup.post).orElse(new byte[0]);
+
         return lookup.unsavedPage
                 .or(() -> disk.get(Table.POST_PAGES, PostPage.numberOf(lookup.post)))
                 .map(bytes -> Decoder.whole(bytes, PostPage::decode))
                 .flatMap(page -> page.prove(lookup.post, lookup.pageRoot, lookup.pagePath))
-                .filter(leaf -> Decoder.whole(leaf.record(), Post::decode).hasBody(body))
-                .map(leaf ->
-                        Stream.concat(proof.leaves().stream(), Stream.of(leaf)).toList())
-                .map(leaves -> new StateProof(proof.summary(), leaves, body));
+                .flatMap(leaf -> bodyOf(lookup.post, Decoder.whole(leaf.record(), Post::decode))
+                        .map(body -> new StateProof(
+                                proof.summary(),
+                                Stream.concat(proof.leaves().stream(), Stream.of(leaf))
+                                        .toList(),
+                                body)));
+    }
+
+    private Optional<byte[]> bodyOf(long number, Post post) {
+        return post.isErased()
+                ? Optional.of(new byte[0])
+                : disk.get(Table.POST_BODIES, number).filter(post::hasBody);
     }
 }

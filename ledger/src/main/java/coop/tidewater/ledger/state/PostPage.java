@@ -35,7 +35,11 @@ public final class PostPage {
         return post / POSTS;
     }
 
-    Post get(long post) {
+    public int size() {
+        return posts.size();
+    }
+
+    public Post get(long post) {
         return Decoder.whole(posts.get(placeOf(post)), Post::decode);
     }
 
@@ -91,7 +95,7 @@ public final class PostPage {
         }
     }
 
-    static PostPage decode(Decoder in) {
+    public static PostPage decode(Decoder in) {
         return new PostPage(
                 in.list(POSTS, post -> post.bytes(MAX_POST_BYTES)), in.list(POSTS / GROUP_POSTS, Hash::decode));
     }

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
@@ -48,7 +49,11 @@ public final class State implements Records {
     private volatile Sealed certified;
     private volatile Anchor anchor;
 
-    /** Loads the state that the store holds for this block, and checks it against the block's state root. */
+    /**
+     * Loads the state that the store holds for this block.
+     *
+     * @throws NotHeldException if that is not the state which the block's root names
+     */
     public State(Store store, WriteBehind disk, Anchor anchor, long postCount) {
         this.accounts = new HotArray<>(store, Table.ACCOUNTS, Account::decode);
         this.spaces = new HotArray<>(store, Table.SPACES, Space::decode);
@@ -57,11 +62,10 @@ public final class State implements Records {
         var summary = new StateSummary(
                 accounts.certifiedExtent(),
                 spaces.certifiedExtent(),
-                new StateSummary.Extent(postCount, posts.certifiedRoot()),
+                new StateSummary.Extent(postCount, posts.certifiedTree().root()),
                 governanceArray.certifiedExtent());
         if (!summary.root().equals(anchor.header().stateRoot())) {
-            throw StoreException.damaged(
-                    "its state is not that of block " + anchor.header().height());
+            throw new NotHeldException("its state");
         }
         this.governance = Decoder.whole(governanceArray.certifiedBytes(0).orElseThrow(), Governance::decode);
         this.certified = new Sealed(summary, governance);
@@ -92,6 +96,30 @@ public final class State implements Records {
     public void setGovernance(Governance changed) {
         governance = changed;
         governanceArray.set(0, changed);
+    }
+
+    /** @throws NotHeldException if one of these actions might change a post that has not arrived */
+    public void requirePostsFor(List<Action> actions) {
+        posts.requirePagesFor(actions);
+    }
+
+    public MissingPages missingPages() {
+        return posts.missing();
+    }
+
+    /** The certified tree over one of the tables that memory holds. Only the writer may use it. */
+    public DenseTree certifiedTree(Table table) {
+        return switch (table) {
+            case ACCOUNTS -> accounts.certifiedTree();
+            case SPACES -> spaces.certifiedTree();
+            case GOVERNANCE -> governanceArray.certifiedTree();
+            case POST_PAGE_ROOTS -> posts.certifiedTree();
+            default -> throw new IllegalArgumentException(table + " has no tree");
+        };
+    }
+
+    public StateSummary certifiedSummary() {
+        return certified.summary;
     }
 
     /** Changes nothing, but makes these actions quicker to apply. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -65,6 +66,26 @@ public final class MemoryStore implements Store {
     @Override
     public synchronized void sync() {
         unsynced.clear();
+    }
+
+    @Override
+    public synchronized View view() {
+        var frozen = new EnumMap<Table, SortedMap<Long, byte[]>>(Table.class);
+        Table.STATE.forEach(table -> frozen.put(table, new TreeMap<>(records(table))));
+        return new View() {
+            @Override
+            public Run range(Table table, long firstKey, long endKey) {
+                return Run.of(table, Objects.requireNonNull(frozen.get(table)).subMap(firstKey, endKey));
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public synchronized void forgetBelow(Table table, long key) {
+        records(table).headMap(key).clear();
     }
 
     @Override

@@ -29,6 +29,8 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -171,6 +173,44 @@ public final class RocksStore implements Store {
     @Override
     public void sync() {
         run("sync", database::syncWal);
+    }
+
+    @Override
+    public View view() {
+        Snapshot snapshot = call("freeze the state", database::getSnapshot);
+        return new View() {
+            @Override
+            public Run range(Table table, long firstKey, long endKey) {
+                return call("read", () -> read(snapshot, table, firstKey, endKey));
+            }
+
+            @Override
+            public void close() {
+                run("release a snapshot", () -> database.releaseSnapshot(snapshot));
+            }
+        };
+    }
+
+    private Run read(Snapshot snapshot, Table table, long firstKey, long endKey) throws RocksDBException {
+        try (var end = new Slice(keyBytes(endKey));
+                var options = new ReadOptions()
+                        .setFillCache(false)
+                        .setSnapshot(snapshot)
+                        .setIterateUpperBound(end);
+                RocksIterator records = database.newIterator(family(table), options)) {
+            var run = new Run.Builder(table);
+            for (records.seek(keyBytes(firstKey)); records.isValid(); records.next()) {
+                run.add(ByteBuffer.wrap(records.key()).getLong(), records.value());
+            }
+            records.status();
+            return run.build();
+        }
+    }
+
+    /** Drops whole files, so it rewrites nothing. */
+    @Override
+    public void forgetBelow(Table table, long key) {
+        run("prune", () -> database.deleteFilesInRanges(family(table), List.of(keyBytes(0), keyBytes(key)), false));
     }
 
     @Override

@@ -16,6 +16,20 @@ public interface Store extends AutoCloseable {
 
     void sync();
 
+    /** The state's tables as they are now, which later writes do not change. It costs no copy of them. */
+    View view();
+
+    /** Frees the space of the records below this key, as far as that is cheap. Any of them may remain. */
+    void forgetBelow(Table table, long key);
+
     @Override
     void close();
+
+    interface View extends AutoCloseable {
+        /** The records from the first key up to, but not including, the end. */
+        Run range(Table table, long firstKey, long endKey);
+
+        @Override
+        void close();
+    }
 }

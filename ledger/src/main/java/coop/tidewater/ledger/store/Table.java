@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.store;
 
+import java.util.List;
+
 /** What a ledger keeps on its disk. Every table maps a number to bytes. */
 public enum Table {
     // As of the last checkpoint:
@@ -12,10 +14,18 @@ public enum Table {
 
     // As of the last certified block:
     POST_BODIES,
+    /** The pages of posts that a snapshot named, and that have not arrived yet. */
+    MISSING_PAGES,
     BLOCK_HEADERS,
     BLOCK_BODIES,
     EPOCH_CHANGES,
+    /** By a checkpoint's height, the bytes of the blocks since the one before. */
+    HISTORY_SIZES,
 
     /** One record, which names the last checkpoint. It comes last, so a store that has it is wholly founded. */
-    CHECKPOINT
+    CHECKPOINT;
+
+    /** Those that a snapshot is served from. */
+    static final List<Table> STATE =
+            List.of(ACCOUNTS, SPACES, GOVERNANCE, POST_PAGES, POST_PAGE_ROOTS, POST_BODIES, MISSING_PAGES);
 }

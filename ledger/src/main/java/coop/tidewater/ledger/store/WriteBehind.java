@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,11 @@ public final class WriteBehind {
             store.sync();
             whenDurable.run();
         });
+    }
+
+    /** Runs a step on the disk's thread, when the store holds all that is submitted so far and nothing later. */
+    public void then(Consumer<Store> step) {
+        enqueue(() -> step.accept(store));
     }
 
     /** Waits if the disk is too far behind, and throws if it has failed. */

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * An RFC 6962 tree whose leaves can be changed and appended. A block's changes go in together, level by level, so a
@@ -43,6 +44,16 @@ public final class DenseTree {
             }
         }
         return path;
+    }
+
+    /** The roots of the subtrees of 2^level leaves, of which the last may have fewer. */
+    public List<Hash> subtreeRoots(int level) {
+        if (level >= levels.size()) {
+            return size == 0 ? List.of() : List.of(root());
+        }
+        return IntStream.range(0, width(level))
+                .mapToObj(index -> node(level, index))
+                .toList();
     }
 
     /** Sets these leaves. Those beyond the end must continue it without a gap. */

@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
@@ -17,6 +18,10 @@ import java.util.function.LongSupplier;
 /** Answers from the ledger's newest certified block. It may wait for the disk, so it runs on a pool. */
 final class Reads {
     private static final System.Logger LOG = System.getLogger(Reads.class.getName());
+
+    /** A member who took "already used" for "not applied" would pay twice. */
+    private static final Problem SKIPPED = new Problem(
+            Code.OUTCOME_UNKNOWN, "its number is used, and this node skipped the blocks with the receipt; ask another");
 
     private final Ledger ledger;
     private final Host host;
@@ -71,7 +76,8 @@ final class Reads {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
         var closed = new Response.Closed(ledger.read(new Query.OfAccount(action.signer())));
         return switch (closed.standingOf(action)) {
-            case NUMBER_USED, NUMBER_RETIRED -> receipt(action.id()).or(() -> Optional.of(closed));
+            case NUMBER_USED, NUMBER_RETIRED ->
+                receipt(action.id()).or(() -> Optional.of(ledger.lacksRecentReceipts() ? SKIPPED : closed));
             case EXPIRED -> Optional.of(closed);
             case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> Optional.empty();
         };
@@ -98,6 +104,9 @@ final class Reads {
     }
 
     static Problem failed(RuntimeException cause) {
+        if (cause instanceof NotHeldException) {
+            return new Problem(Code.NOT_READY, cause.getMessage() + "; try again");
+        }
         LOG.log(System.Logger.Level.ERROR, "a client's request failed", cause);
         return new Problem(Code.NOT_READY, "it could not read its ledger");
     }

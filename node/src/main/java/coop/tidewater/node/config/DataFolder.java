@@ -12,8 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
 public final class DataFolder implements Closeable {
@@ -21,6 +23,7 @@ public final class DataFolder implements Closeable {
     private static final String OWNER = "owner";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
+    private static final String DAMAGED_LEDGER = "ledger-damaged";
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -110,6 +113,41 @@ public final class DataFolder implements Closeable {
     /** Keeps a damaged log for inspection, under the name that is returned. */
     public Path setEventsAside() throws IOException {
         return Files.move(events(), folder.resolve("events-damaged-" + System.currentTimeMillis()));
+    }
+
+    public boolean hasDamagedLedger() {
+        return has(DAMAGED_LEDGER);
+    }
+
+    /** Keeps the ledger for inspection, in place of any that was kept before, and leaves the node without one. */
+    public Path setLedgerAside() throws IOException {
+        declareRestored();
+        Path aside = folder.resolve(DAMAGED_LEDGER);
+        for (Path file : filesIn(aside)) {
+            Files.delete(file);
+        }
+        Files.move(ledger(), aside, StandardCopyOption.REPLACE_EXISTING);
+        FolderDisk.syncFolder(folder);
+        return aside;
+    }
+
+    /** Keeps an account of what went wrong, with the events that the node had ordered, in the folder that is returned. */
+    public Path keepEvidence(String account) throws IOException {
+        Path evidence = Files.createDirectories(folder.resolve("evidence-" + System.currentTimeMillis()));
+        Files.writeString(evidence.resolve("account.txt"), account + "\n", CREATE, WRITE, SYNC);
+        for (Path segment : filesIn(events())) {
+            Files.copy(segment, evidence.resolve(segment.getFileName()));
+        }
+        return evidence;
+    }
+
+    private static List<Path> filesIn(Path path) throws IOException {
+        if (!Files.exists(path)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(path)) {
+            return files.toList();
+        }
     }
 
     /** Leaves the reason for a halt where it outlasts the process. */

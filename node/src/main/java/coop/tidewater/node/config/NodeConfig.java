@@ -2,6 +2,9 @@ package coop.tidewater.node.config;
 
 import static coop.tidewater.node.config.Settings.wholeNumber;
 
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.core.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -16,15 +19,18 @@ import java.util.TreeMap;
 /**
  * One node's configuration file. docs/OPERATING.md describes each setting.
  *
+ * @param foundingState without one, a new node fetches the state from its peers
  * @param listen where peers' connections arrive, which behind a proxy is not the address in the roster
  * @param dialFrom the local address of outgoing connections
  * @param detours addresses at which to dial certain peers, by id, instead of those in the roster
  * @param clockOffsetMillis is added to the system's clock
+ * @param historyBytes how much of the newest blocks is kept
+ * @param snapshotBlocks the most blocks between two snapshots; the same on every node
  */
 public record NodeConfig(
         int id,
         Path genesisFile,
-        Path foundingState,
+        Optional<Path> foundingState,
         Path keyFile,
         Path dataFolder,
         Address api,
@@ -33,9 +39,12 @@ public record NodeConfig(
         Map<Integer, Address> detours,
         int uplinkMegabits,
         boolean sharesChecking,
-        int clockOffsetMillis) {
+        int clockOffsetMillis,
+        long historyBytes,
+        int snapshotBlocks) {
     public static final int DEFAULT_UPLINK_MEGABITS = 200;
 
+    private static final long DEFAULT_HISTORY_BYTES = 20_000_000_000L;
     private static final String DETOUR = "dial.";
 
     public static NodeConfig read(Path file) {
@@ -43,7 +52,7 @@ public record NodeConfig(
         var config = new NodeConfig(
                 settings.required("id", wholeNumber(0, Seat.MAX_ID)),
                 settings.path("genesis"),
-                settings.path("founding-state"),
+                settings.optionalPath("founding-state"),
                 settings.path("keys"),
                 settings.path("data"),
                 settings.required("api", Address::parse),
@@ -53,13 +62,32 @@ public record NodeConfig(
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
                 settings.optional("checking", NodeConfig::isShared).orElse(true),
                 settings.optional("clock-offset-millis", wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE))
-                        .orElse(0));
+                        .orElse(0),
+                settings.optional("history", NodeConfig::historyCalled).orElse(DEFAULT_HISTORY_BYTES),
+                settings.optional("snapshot-blocks", wholeNumber(1, 1 << 20))
+                        .orElse(Cadence.STANDARD.blocksPerCheckpoint()));
         settings.rejectUnread();
         return config;
     }
 
     public long uplinkBytesPerSecond() {
         return uplinkMegabits * 1_000_000L / Byte.SIZE;
+    }
+
+    public Cadence cadence() {
+        Cadence standard = Cadence.STANDARD;
+        return new Cadence(
+                standard.blocksPerSync(),
+                snapshotBlocks,
+                standard.actionsPerCheckpoint(),
+                standard.bytesPerCheckpoint());
+    }
+
+    public ReplayLimit replayLimit() {
+        ReplayLimit standard = ReplayLimit.STANDARD;
+        return historyBytes == Ledger.KEEP_ALL_HISTORY
+                ? ReplayLimit.ARCHIVE
+                : new ReplayLimit(standard.actions(), 2L * snapshotBlocks, standard.stuckMillis());
     }
 
     public Genesis readGenesis() {
@@ -78,6 +106,16 @@ public record NodeConfig(
             detours.put(Integer.valueOf(name.substring(DETOUR.length())), settings.required(name, Address::parse));
         }
         return detours;
+    }
+
+    private static long historyCalled(String text) {
+        if (text.equals("all")) {
+            return Ledger.KEEP_ALL_HISTORY;
+        }
+        if (!text.matches("\\d{1,9} ?[MG]B")) {
+            throw new IllegalArgumentException(text + " is neither all nor a size such as 20 GB or 500 MB");
+        }
+        return Long.parseLong(text.replaceAll("\\D", "")) * (text.endsWith("GB") ? 1_000_000_000 : 1_000_000);
     }
 
     private static boolean isShared(String checking) {

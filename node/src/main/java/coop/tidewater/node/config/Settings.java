@@ -59,8 +59,15 @@ public final class Settings {
 
     /** A relative path starts at the file's own folder. */
     Path path(String name) {
-        return required(
-                name, value -> file.toAbsolutePath().resolveSibling(value).normalize());
+        return required(name, this::resolve);
+    }
+
+    Optional<Path> optionalPath(String name) {
+        return optional(name, this::resolve);
+    }
+
+    private Path resolve(String path) {
+        return file.toAbsolutePath().resolveSibling(path).normalize();
     }
 
     List<String> namesMatching(String pattern) {

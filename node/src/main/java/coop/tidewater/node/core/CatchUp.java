@@ -2,15 +2,27 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
 /**
  * Fetches certified blocks whenever peers have some that this node is not getting by itself. Each block raises the
  * graph's floor, so a node that was away just follows blocks and listens to gossip until the floor has passed the
  * events that it missed. From then on its own graph orders again, and the fetching stops by itself.
+ *
+ * <p>One peer gives only a share of its uplink, which at the peak is little more than the blocks grow by. So a node
+ * that is far behind asks several peers at once, each for another stretch.
  */
 final class CatchUp {
+    /** A node further behind than this answers no reads and takes no actions. */
+    static final int MAX_CURRENT_LAG_BLOCKS = 32;
+
     /** While shares give a certificate this often, peers that are a little ahead are no reason to fetch. */
     private static final int PATIENCE_MILLIS = 1_000;
 
@@ -18,18 +30,28 @@ final class CatchUp {
     private static final int SHUN_MILLIS = 5_000;
     private static final int SURVEY_MILLIS = 20;
 
-    /** No more is fetched while the ledger has this many certified blocks still to apply. */
-    private static final int MAX_UNAPPLIED_BLOCKS = 16;
+    /** The ledger is given no more while it has this many certified blocks still to apply. */
+    private static final int MAX_UNAPPLIED_BLOCKS = 32;
 
-    /** A node further behind than this answers no reads and takes no actions. */
-    static final int MAX_CURRENT_LAG_BLOCKS = 32;
+    private static final int MAX_ASKS = 8;
+    private static final int MAX_ASKS_PER_PEER = 2;
+    private static final int MAX_BLOCKS_AHEAD = 4096;
+    /** With this much waiting for its turn, only the very next block is asked for or taken. */
+    private static final long MAX_ARRIVED_BYTES = 48 << 20;
+
+    private record Ask(Peer peer, int count, long millis) {}
+
+    private record Arrival(Peer peer, Block block) {}
 
     private final Context context;
     private final Chain chain;
+    /** By the first height of each stretch. */
+    private final NavigableMap<Long, Ask> asks = new TreeMap<>();
+    /** By height, and not checked yet. */
+    private final NavigableMap<Long, Arrival> arrivals = new TreeMap<>();
 
-    private @Nullable Peer asked;
-    private long askedHeight;
-    private long askedMillis;
+    private long arrivedBytes;
+    private double usualBlockBytes = Message.Blocks.TARGET_BYTES / 4.0;
     private long surveyedMillis = -SURVEY_MILLIS;
     private long honestHeight = -1;
 
@@ -39,7 +61,11 @@ final class CatchUp {
     }
 
     boolean isCurrent() {
-        return honestHeight >= 0 && honestHeight - chain.certified().height() <= MAX_CURRENT_LAG_BLOCKS;
+        return honestHeight >= 0 && !chain.isSuspended() && lagBlocks() <= MAX_CURRENT_LAG_BLOCKS;
+    }
+
+    private long lagBlocks() {
+        return honestHeight - chain.certified().height();
     }
 
     Optional<String> waitingFor() {
@@ -48,65 +74,140 @@ final class CatchUp {
         }
         return isCurrent()
                 ? Optional.empty()
-                : Optional.of(honestHeight - chain.certified().height() + " certified blocks that it missed");
+                : Optional.of("%d certified blocks that it missed: about %d MB to go"
+                        .formatted(lagBlocks(), (long) (lagBlocks() * usualBlockBytes / 1e6)));
     }
 
     void tick() {
         long now = context.nowMillis();
+        handOver();
         if (now - surveyedMillis < SURVEY_MILLIS) {
             return;
         }
         surveyedMillis = now;
         honestHeight = context.peers().honestHeight();
-        if (asked != null && (!asked.isConnected || now - askedMillis > TIMEOUT_MILLIS)) {
-            giveUpOn(asked);
+        for (Ask ask : List.copyOf(asks.values())) {
+            if (!ask.peer.isConnected || now - ask.millis > TIMEOUT_MILLIS) {
+                shun(ask.peer);
+            }
         }
         fetchIfBehind();
     }
 
     private void fetchIfBehind() {
-        long now = context.nowMillis();
-        long wanted = chain.nextUncertifiedHeight();
-        boolean isKeepingUp = now - chain.selfCertifiedMillis() < PATIENCE_MILLIS && isCurrent();
-        if (asked != null || isKeepingUp || wanted - chain.certified().height() > MAX_UNAPPLIED_BLOCKS) {
+        boolean isKeepingUp = context.nowMillis() - chain.selfCertifiedMillis() < PATIENCE_MILLIS && isCurrent();
+        long next = chain.nextUncertifiedHeight();
+        // One peer's claim is enough to ask for the next: it may be the only honest node that holds the certificate.
+        long last = arrivedBytes > MAX_ARRIVED_BYTES ? next : Math.clamp(honestHeight, next, next + MAX_BLOCKS_AHEAD);
+        if (isKeepingUp || chain.isSuspended()) {
             return;
         }
-        // One peer's claim is enough to ask: it may be the only honest node that holds the certificate.
-        asked = context.peers()
-                .choose(peer -> peer.height >= wanted && peer.shunnedUntilMillis <= now, peer -> peer.roundTripMillis);
-        if (asked != null) {
-            askedHeight = wanted;
-            askedMillis = now;
-            context.effects().send(asked.id, new Message.Fetch(wanted, chain.nextHeight()));
+        long height = firstUnaskedFrom(next);
+        while (height <= last && (height == next || asks.size() < MAX_ASKS) && ask(height)) {
+            height = firstUnaskedFrom(height);
         }
+    }
+
+    private long firstUnaskedFrom(long from) {
+        long height = from;
+        while (true) {
+            Map.Entry<Long, Ask> before = asks.floorEntry(height);
+            if (before != null && height < before.getKey() + before.getValue().count) {
+                height = before.getKey() + before.getValue().count;
+            } else if (arrivals.containsKey(height)) {
+                height++;
+            } else {
+                return height;
+            }
+        }
+    }
+
+    private boolean ask(long height) {
+        long now = context.nowMillis();
+        Peer peer = context.peers()
+                .choose(
+                        any -> any.height >= height && any.shunnedUntilMillis <= now && asksOf(any) < MAX_ASKS_PER_PEER,
+                        any -> (any.roundTripMillis + 1.0) * (asksOf(any) + 1));
+        if (peer == null) {
+            return false;
+        }
+        long count =
+                Math.clamp((long) (Message.Blocks.TARGET_BYTES / 2.0 / usualBlockBytes), 1, Message.Blocks.MAX_BLOCKS);
+        for (Long taken : Arrays.asList(asks.higherKey(height), arrivals.higherKey(height))) {
+            count = taken == null ? count : Math.min(count, taken - height);
+        }
+        asks.put(height, new Ask(peer, (int) count, now));
+        peer.blocksOwed++;
+        context.effects().send(peer.id, new Message.Fetch(height, chain.nextHeight(), (int) count));
+        return true;
+    }
+
+    private long asksOf(Peer peer) {
+        return asks.values().stream().filter(ask -> ask.peer == peer).count();
     }
 
     /** An answer that comes late is still taken, or a thin link could never catch up. */
     void receive(int from, Message.Blocks answer) {
         Peer peer = context.peers().get(from);
-        boolean wasAsked = peer == asked;
-        if (!wasAsked && !peer.owesBlocks) {
+        if (peer.blocksOwed == 0) {
             return;
         }
-        peer.owesBlocks = false;
-        for (Block block : answer.blocks()) {
-            if (!chain.fetched(block)) {
-                context.tally().add(Mark.BLOCKS_REJECTED);
-                break;
-            }
+        peer.blocksOwed--;
+        if (answer.blocks().isEmpty()) {
+            shun(peer);
+            return;
         }
-        if (wasAsked) {
-            asked = null;
-            if (chain.nextUncertifiedHeight() <= askedHeight) {
-                peer.shunnedUntilMillis = context.nowMillis() + SHUN_MILLIS;
-            }
-            fetchIfBehind();
+        long first = answer.blocks().getFirst().header().height();
+        Ask ask = asks.get(first);
+        if (ask != null && ask.peer == peer) {
+            asks.remove(first);
+            usualBlockBytes += ((double) answer.sizeBytes() / answer.blocks().size() - usualBlockBytes) / 4;
+        }
+        answer.blocks().forEach(block -> keep(new Arrival(peer, block)));
+        handOver();
+        fetchIfBehind();
+    }
+
+    private void keep(Arrival arrival) {
+        long ahead = arrival.block.header().height() - chain.nextUncertifiedHeight();
+        boolean fits = ahead == 0 || arrivedBytes + arrival.block.body().length <= 2 * MAX_ARRIVED_BYTES;
+        if (ahead >= 0
+                && ahead <= MAX_BLOCKS_AHEAD
+                && fits
+                && arrivals.putIfAbsent(arrival.block.header().height(), arrival) == null) {
+            arrivedBytes += arrival.block.body().length;
         }
     }
 
-    private void giveUpOn(Peer peer) {
+    private void handOver() {
+        while (!arrivals.isEmpty() && !chain.isSuspended()) {
+            long next = chain.nextUncertifiedHeight();
+            long unapplied = next - 1 - chain.certified().height();
+            Arrival first = arrivals.firstEntry().getValue();
+            BlockHeader header = first.block.header();
+            // The roster for a block of the next epoch is known only once the blocks before it are applied.
+            boolean isEarly = unapplied >= MAX_UNAPPLIED_BLOCKS
+                    || (unapplied > 0 && header.epoch() != chain.roster().epoch());
+            if (header.height() > next || (header.height() == next && isEarly)) {
+                return;
+            }
+            drop(header.height());
+            if (header.height() == next && !chain.fetched(first.block)) {
+                context.tally().add(Mark.BLOCKS_REJECTED);
+                shun(first.peer);
+                List.copyOf(arrivals.values()).stream()
+                        .filter(other -> other.peer == first.peer)
+                        .forEach(other -> drop(other.block.header().height()));
+            }
+        }
+    }
+
+    private void drop(long height) {
+        arrivedBytes -= Objects.requireNonNull(arrivals.remove(height)).block.body().length;
+    }
+
+    private void shun(Peer peer) {
         peer.shunnedUntilMillis = context.nowMillis() + SHUN_MILLIS;
-        peer.owesBlocks = true;
-        asked = null;
+        asks.values().removeIf(ask -> ask.peer == peer);
     }
 }

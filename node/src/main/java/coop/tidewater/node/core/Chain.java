@@ -8,8 +8,11 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * block, from a peer; whichever is first is applied, and the other is then only a confirmation.
  */
 final class Chain {
-    /** Shares and fetched blocks are taken this far beyond the newest certified block. */
+    /** Shares are taken this far beyond the newest certified block. */
     private static final int MAX_BLOCKS_AHEAD = 256;
 
     /** A block on its way. */
@@ -26,6 +29,9 @@ final class Chain {
 
         /** The sync that covers the events which decided it. */
         final long syncMark;
+
+        /** Absent if it came from a peer. */
+        final @Nullable OrderedRound round;
 
         @Nullable
         Applied applied;
@@ -36,7 +42,8 @@ final class Chain {
         @Nullable
         CertifiedHeader certified;
 
-        Pending(long beganMillis, long syncMark) {
+        Pending(long beganMillis, long syncMark, @Nullable OrderedRound round) {
+            this.round = round;
             this.beganMillis = beganMillis;
             this.syncMark = syncMark;
         }
@@ -50,11 +57,16 @@ final class Chain {
     /** The blocks above {@link #certified} that the ledger was given, oldest first. */
     private final List<Pending> pending = new ArrayList<>();
 
+    /** Ordered rounds that the ledger cannot be given yet, because of a snapshot. The graph puts none out twice. */
+    private final Deque<OrderedRound> deferred = new ArrayDeque<>();
+
     private BlockHeader certified;
     private Roster roster;
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
     private boolean hasDiverged;
+    private boolean isSuspended;
+    private boolean wasSuspended;
 
     Chain(Context context, BlockHeader certified, Roster roster) {
         this.context = context;
@@ -93,7 +105,7 @@ final class Chain {
     }
 
     int backlogBlocks() {
-        return pending.size();
+        return pending.size() + deferred.size();
     }
 
     /** The lowest height that the ledger has not been given. */
@@ -109,31 +121,58 @@ final class Chain {
     }
 
     void ordered(OrderedRound round) {
-        long expected = certified.nextRound() + pending.size();
-        if (round.round() > expected) {
-            context.effects().halt("invariant C1: round " + round.round() + " was ordered before " + expected);
-        } else if (round.round() == expected) {
-            pending.add(new Pending(context.nowMillis(), context.durability().sync()));
-            context.effects().apply(roster, round);
+        deferred.addLast(round);
+        applyDeferred();
+        if (!deferred.isEmpty() && !wasSuspended) {
+            context.effects().halt("invariant C1: round " + round.round() + " was ordered before " + nextRound());
         }
     }
 
-    /** Takes what is new in a peer's block. False if the block is forged or incomplete. */
+    private long nextRound() {
+        return certified.nextRound() + pending.size();
+    }
+
+    /** After a snapshot some rounds may be missing here, but only those that had come as blocks, and will again. */
+    private void applyDeferred() {
+        while (!isSuspended && !deferred.isEmpty() && deferred.getFirst().round() <= nextRound()) {
+            OrderedRound round = deferred.removeFirst();
+            if (round.round() == nextRound()) {
+                pending.add(
+                        new Pending(context.nowMillis(), context.durability().sync(), round));
+                context.effects().apply(roster, round);
+            }
+        }
+    }
+
+    /** Whether the ledger has no state, and so takes no blocks. */
+    boolean isSuspended() {
+        return isSuspended;
+    }
+
+    void suspend() {
+        isSuspended = true;
+        wasSuspended = true;
+        pending.reversed().stream()
+                .map(block -> block.round)
+                .filter(Objects::nonNull)
+                .forEach(deferred::addFirst);
+        pending.clear();
+    }
+
+    /** The ledger has this block on its disk. */
+    void resumeAt(BlockHeader header, Roster nextRoster) {
+        isSuspended = false;
+        moveTo(header, nextRoster);
+    }
+
+    /** Takes a peer's block of the {@linkplain #nextUncertifiedHeight next height}. False if it is forged or incomplete. */
     boolean fetched(Block block) {
         long offset = block.header().height() - certified.height() - 1;
-        boolean isOfUse = offset >= 0
-                && offset <= pending.size()
-                && offset < MAX_BLOCKS_AHEAD
-                && block.header().epoch() == roster.epoch()
-                && (offset == pending.size() || pending.get((int) offset).certified == null);
-        if (!isOfUse) {
-            return true;
-        }
-        if (!isCertified(block.certified()) || (offset == pending.size() && !block.hasItsBody())) {
+        if (!context.isCertified(block.certified(), roster) || (offset == pending.size() && !block.hasItsBody())) {
             return false;
         }
         if (offset == pending.size()) {
-            pending.add(new Pending(context.nowMillis(), 0));
+            pending.add(new Pending(context.nowMillis(), 0, null));
             context.effects().replay(block);
             context.tally().add(Mark.BLOCKS_FETCHED);
         }
@@ -142,18 +181,10 @@ final class Chain {
         return true;
     }
 
-    private boolean isCertified(CertifiedHeader block) {
-        return block.certificate().hasSupermajorityOf(roster)
-                && context.notary()
-                        .isBlockSignedBy(
-                                block.certificate().signers().stream()
-                                        .mapToObj(roster::seat)
-                                        .toList(),
-                                block.header().hash(context.network()),
-                                block.certificate().aggregate());
-    }
-
     void applied(BlockHeader header, Roster nextRoster) {
+        if (isSuspended) {
+            return;
+        }
         Pending block = pending.get((int) (header.height() - certified.height() - 1));
         block.applied = new Applied(header, header.hash(context.network()), nextRoster);
     }
@@ -176,6 +207,7 @@ final class Chain {
     }
 
     void tick() {
+        applyDeferred();
         signApplied();
         while (!pending.isEmpty() && !hasDiverged && certifyOldest()) {
             // Each certificate may uncover the next.
@@ -222,25 +254,25 @@ final class Chain {
             selfCertifiedMillis = context.nowMillis();
         } else if (!proof.header().equals(applied.header())) {
             hasDiverged = true;
-            context.effects()
-                    .halt("invariant C2: this node made " + applied.header() + " but the network certified " + proof);
+            context.effects().diverged(applied.header(), proof);
             return false;
         }
         context.effects().certify(proof);
-        advanceTo(applied);
+        pending.removeFirst();
+        moveTo(applied.header(), applied.nextRoster());
         return true;
     }
 
-    private void advanceTo(Applied block) {
-        certified = block.header();
+    private void moveTo(BlockHeader header, Roster nextRoster) {
+        certified = header;
         certifiedMillis = context.nowMillis();
         shares.forget(certified.height());
-        pending.removeFirst();
-        if (certified.endsEpoch()) {
+        if (nextRoster.epoch() != roster.epoch()) {
             // Rounds that were ordered after the epoch's last are void, and the ledger has ignored them.
             pending.clear();
+            deferred.clear();
             shares.pardon();
-            roster = block.nextRoster();
+            roster = nextRoster;
         }
     }
 }

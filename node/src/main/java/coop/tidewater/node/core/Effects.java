@@ -2,9 +2,13 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
 
 /**
  * Everything that a {@link Replica} asks of the world. A node answers with sockets, disks and threads; the simulator
@@ -18,8 +22,8 @@ public interface Effects {
     /** Sends to every connected peer, in this order. */
     void broadcast(int[] peers, Message message);
 
-    /** Answers with {@link Message.Blocks} from the ledger's history, even if there are none to give. */
-    void serve(int peer, Message.Fetch request);
+    /** Has the ledger {@linkplain Message.Request#answerFrom answer}, then calls {@link Replica#served}. */
+    void serve(int peer, Message.Request request);
 
     /** Appends to the event log. */
     void log(Event event);
@@ -45,8 +49,17 @@ public interface Effects {
     /** The oldest applied block that lacked a certificate has one: receipts and reads may now hang from it. */
     void certify(CertifiedHeader certified);
 
+    /** Goes to the {@link Restorer}, after all that the ledger was given before. */
+    void restore(Anchor snapshot, List<EpochChange> changes);
+
+    /** Goes to the {@link Restorer}, on the same thread. */
+    void keep(int peer, Message.Piece piece);
+
     /** A new epoch has begun, with these peers. */
     void enter(Roster roster);
+
+    /** The network certified another block than this node made. It must stop answering, and keep the evidence. */
+    void diverged(BlockHeader own, CertifiedHeader certified);
 
     /** Going on could give a wrong answer. The node must stop answering and say why. */
     void halt(String reason);

@@ -208,8 +208,28 @@ final class Intake {
             context.tally().add(Mark.EVENTS_OVER_LIMIT);
             return false;
         }
+        if (want.round() < graph.decidedRound()
+                && Slot.creatorOf(want.packedSlot()) == orphan.sketch.ref().creator()) {
+            pullChainAtOnce(want.packedSlot());
+        }
         repair.need(want, orphan);
         return true;
+    }
+
+    /**
+     * An event of a decided round is not on its way, and nor are those before it. Found one by one, a round trip each,
+     * they could take longer than the orphans above them are kept.
+     */
+    private void pullChainAtOnce(long newestSlot) {
+        long witness = Slot.pack(Slot.creatorOf(newestSlot), Slot.roundOf(newestSlot), 0);
+        long oldestSlot = Math.max(witness, newestSlot - Limits.FREE_EVENTS_PER_ROUND);
+        for (long slot = newestSlot;
+                slot >= oldestSlot
+                        && graph.first(slot) == null
+                        && orphans.at(slot).isEmpty();
+                slot--) {
+            repair.missed(slot);
+        }
     }
 
     private void admit(Orphan orphan, Event event) {

@@ -1,11 +1,15 @@
 package coop.tidewater.node.core;
 
+import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -23,8 +27,8 @@ public sealed interface Message
                 Message.Parcel,
                 Message.Declined,
                 Message.Share,
-                Message.Fetch,
-                Message.Blocks {
+                Message.Request,
+                Message.Answer {
     int BARE_EVENT = 1;
     int WHOLE_EVENT = 2;
     int PULL = 3;
@@ -36,6 +40,12 @@ public sealed interface Message
     int FETCH = 9;
     int BLOCKS = 10;
     int VOUCH = 11;
+    int ASK_OFFER = 20;
+    int OFFER = 21;
+    int ASK_EPOCHS = 22;
+    int EPOCHS = 23;
+    int ASK_PIECE = 24;
+    int PIECE = 25;
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
@@ -51,9 +61,15 @@ public sealed interface Message
             case PARCEL -> new Parcel(in.varint(), in.list(Parcel.MAX_ITEMS, Item::decode));
             case DECLINED -> new Declined(in.varint());
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
-            case FETCH -> new Fetch(in.varint(), in.varint());
+            case FETCH -> new Fetch(in.varint(), in.varint(), in.varint(Blocks.MAX_BLOCKS));
             case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
 
+            case ASK_OFFER -> new AskOffer();
+            case OFFER -> new Offer(in.list(Offer.MAX_SNAPSHOTS, Anchor::decode), in.varint());
+            case ASK_EPOCHS -> new AskEpochs(in.varint());
+            case EPOCHS -> new Epochs(in.list(Epochs.MAX_CHANGES, EpochChange::decode));
+            case ASK_PIECE -> new AskPiece(PieceId.decode(in));
+            case PIECE -> new Piece(PieceId.decode(in), in.bytes(Integer.MAX_VALUE));
             default -> throw new MalformedException("unknown kind of message");
         };
     }
@@ -152,22 +168,135 @@ public sealed interface Message
         }
     }
 
+    /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty. */
+    sealed interface Request extends Message {
+        /** It reads the disk, so the replica leaves this to {@link Effects#serve}. */
+        Answer answerFrom(Donor ledger);
+    }
+
+    sealed interface Answer extends Message {
+        /** Near enough for sharing out a link. */
+        long sizeBytes();
+    }
+
     /** Asks for certified blocks. Those below {@code bodiesFromHeight} come with an empty body. */
-    record Fetch(long fromHeight, long bodiesFromHeight) implements Message {
+    record Fetch(long fromHeight, long bodiesFromHeight, int count) implements Request {
+        @Override
+        public Blocks answerFrom(Donor ledger) {
+            return new Blocks(ledger.blocks(fromHeight, count, Blocks.TARGET_BYTES).stream()
+                    .map(block -> block.header().height() < bodiesFromHeight
+                            ? new Block(block.certified(), new byte[0])
+                            : block)
+                    .toList());
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(FETCH).varint(fromHeight).varint(bodiesFromHeight);
+            out.octet(FETCH).varint(fromHeight).varint(bodiesFromHeight).varint(count);
         }
     }
 
     /** Consecutive blocks in answer to a {@link Fetch}: as many as fit the limits, and at least one if there is one. */
-    record Blocks(List<Block> blocks) implements Message {
+    record Blocks(List<Block> blocks) implements Answer {
         public static final int MAX_BLOCKS = 128;
-        public static final int TARGET_BYTES = 2 << 20;
+        public static final int TARGET_BYTES = 1 << 20;
+        static final int HEADER_BYTES = 320;
+
+        @Override
+        public long sizeBytes() {
+            return blocks.stream()
+                    .mapToLong(block -> HEADER_BYTES + block.body().length)
+                    .sum();
+        }
 
         @Override
         public void encode(Encoder out) {
             out.octet(BLOCKS).list(blocks, Block::encode);
+        }
+    }
+
+    record AskOffer() implements Request {
+        @Override
+        public Offer answerFrom(Donor ledger) {
+            List<Anchor> held = ledger.snapshots();
+            return new Offer(
+                    held.stream().limit(Offer.MAX_SNAPSHOTS).toList(),
+                    held.isEmpty() ? Long.MAX_VALUE : held.getLast().header().height());
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(ASK_OFFER);
+        }
+    }
+
+    /** The newest snapshots that the sender serves, and the height of the oldest that it still does. */
+    record Offer(List<Anchor> newest, long oldestHeight) implements Answer {
+        static final int MAX_SNAPSHOTS = 3;
+
+        @Override
+        public long sizeBytes() {
+            return (long) newest.size() * Blocks.HEADER_BYTES;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(OFFER).list(newest, Anchor::encode).varint(oldestHeight);
+        }
+    }
+
+    record AskEpochs(long fromEpoch) implements Request {
+        @Override
+        public Epochs answerFrom(Donor ledger) {
+            return new Epochs(ledger.epochChanges(fromEpoch, Epochs.MAX_CHANGES));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(ASK_EPOCHS).varint(fromEpoch);
+        }
+    }
+
+    record Epochs(List<EpochChange> changes) implements Answer {
+        static final int MAX_CHANGES = 8;
+        private static final int SEAT_BYTES = 200;
+
+        @Override
+        public long sizeBytes() {
+            return changes.stream()
+                    .mapToLong(change -> (long) change.next().size() * SEAT_BYTES)
+                    .sum();
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(EPOCHS).list(changes, EpochChange::encode);
+        }
+    }
+
+    record AskPiece(PieceId id) implements Request {
+        @Override
+        public Piece answerFrom(Donor ledger) {
+            return new Piece(id, ledger.piece(id).orElse(new byte[0]));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            id.encode(out.octet(ASK_PIECE));
+        }
+    }
+
+    /** A piece of a snapshot, or no bytes if the sender does not hold it. */
+    record Piece(PieceId id, byte[] bytes) implements Answer {
+        @Override
+        public long sizeBytes() {
+            return bytes.length;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            id.encode(out.octet(PIECE));
+            out.bytes(bytes);
         }
     }
 }

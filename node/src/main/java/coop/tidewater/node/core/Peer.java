@@ -18,8 +18,8 @@ final class Peer {
     /** Until then it is passed over, having failed to deliver. */
     long shunnedUntilMillis;
 
-    /** It was asked for blocks, and did not answer in time. */
-    boolean owesBlocks;
+    /** Requests for blocks that it has not answered, in time or late. */
+    long blocksOwed;
 
     /** Parcels that it was handed, and that are not settled yet. */
     int parcelsOut;

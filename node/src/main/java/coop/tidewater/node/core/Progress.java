@@ -7,7 +7,7 @@ import java.util.Optional;
  *
  * @param networkHeight a certified height that at least one honest peer has reached
  * @param isCurrent whether the node has heard from enough peers, and is close enough to them, to answer reads
- * @param waitingFor why the node is not making events, if it is not
+ * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
  */
 public record Progress(
         long epoch,

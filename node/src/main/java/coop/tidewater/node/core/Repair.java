@@ -91,6 +91,11 @@ final class Repair {
         open(Want.any(packedSlot), 4 * delayMillis).holders.set(holder);
     }
 
+    /** The event went by while this node was not listening. */
+    void missed(long packedSlot) {
+        open(Want.any(packedSlot), 0);
+    }
+
     private Gap open(Want want, long waitMillis) {
         return gaps.computeIfAbsent(want, _ -> {
             var gap = new Gap(want, context.nowMillis() + waitMillis);

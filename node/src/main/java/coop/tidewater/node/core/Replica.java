@@ -1,5 +1,8 @@
 package coop.tidewater.node.core;
 
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
@@ -28,9 +31,15 @@ public final class Replica {
 
     private static final int MAX_SLEEP_MILLIS = 50;
 
+    /** What an event takes on the wire beside its parents and its payload, roughly. */
+    private static final int SKETCH_OVERHEAD_BYTES = 250;
+
     private final Context context;
     private final Chain chain;
     private final CatchUp catchUp;
+    private final Leap leap;
+    private final Pieces pieces;
+    private final Supply supply;
     private final Outbox outbox;
     private final boolean diskIsOriginal;
 
@@ -54,7 +63,14 @@ public final class Replica {
                 random,
                 new Tally());
         chain = new Chain(context, start.certified(), start.roster());
+        if (!start.hasState()) {
+            chain.suspend();
+        }
         catchUp = new CatchUp(context, chain);
+        leap = new Leap(context, chain);
+        long linkBytesPerSecond = settings.pace().apply(start.roster().size()).uplinkBytesPerSecond();
+        pieces = new Pieces(context, linkBytesPerSecond);
+        supply = new Supply(context, linkBytesPerSecond);
         outbox = new Outbox(context);
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
@@ -70,6 +86,7 @@ public final class Replica {
 
     public void disconnected(int peer) {
         context.peers().disconnected(peer);
+        supply.disconnected(peer);
     }
 
     public void receive(int peer, Message message) {
@@ -77,8 +94,13 @@ public final class Replica {
             return;
         }
         switch (message) {
-            case Sketch sketch -> epoch.receive(peer, sketch);
             case Vouch vouch -> epoch.vouching().receive(peer, vouch);
+            case Sketch sketch -> {
+                pieces.yieldTo(SKETCH_OVERHEAD_BYTES
+                        + sketch.parentCount()
+                        + sketch.payload().sizeBytes());
+                epoch.receive(peer, sketch);
+            }
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo -> context.peers().sawRoundTrip(peer, context.nowMillis() - echo.sentMillis());
@@ -89,8 +111,14 @@ public final class Replica {
                 context.peers().claims(peer, share.certifiedHeight());
                 chain.receive(peer, share);
             }
-            case Message.Fetch fetch -> context.effects().serve(peer, fetch);
-            case Message.Blocks blocks -> catchUp.receive(peer, blocks);
+            case Message.Request request -> supply.receive(peer, request);
+            case Message.Blocks blocks -> {
+                pieces.yieldTo(blocks.sizeBytes());
+                catchUp.receive(peer, blocks);
+            }
+            case Message.Offer offer -> leap.receive(peer, offer);
+            case Message.Epochs epochs -> leap.receive(epochs);
+            case Message.Piece piece -> pieces.receive(peer, piece);
         }
     }
 
@@ -145,21 +173,43 @@ public final class Replica {
         chain.applied(header, nextRoster);
     }
 
+    /** Answers {@link Effects#serve}. */
+    public void served(int peer, Message.Answer answer) {
+        supply.served(peer, answer);
+    }
+
+    void lacks(Shortfall shortfall) {
+        pieces.need(shortfall);
+    }
+
+    void checked(int peer, Message.Piece piece, Delivery delivery) {
+        pieces.checked(peer, piece, delivery);
+    }
+
+    void restored(BlockHeader snapshot, Applied head) {
+        leap.restored(snapshot, head);
+    }
+
     /** Does what is due, and returns the time at which to call again if no input comes before. */
     public long tick() {
         chain.tick();
         if (!chain.roster().equals(epoch.roster())) {
             enterNextEpoch();
         }
+        leap.tick();
         catchUp.tick();
-        return Math.min(epoch.tick(catchUp.isCurrent()), context.nowMillis() + MAX_SLEEP_MILLIS);
+        pieces.tick();
+        long dueMillis = Math.min(epoch.tick(catchUp.isCurrent()), supply.tick());
+        return Math.min(dueMillis, context.nowMillis() + MAX_SLEEP_MILLIS);
     }
 
     private void enterNextEpoch() {
         context.tally().add(Mark.EPOCHS_ENTERED);
         context.effects().enter(chain.roster());
         outbox.sendAllAgain();
-        epoch = begin(chain.roster(), epoch.wasAuthoringBy(chain.certified().round()));
+        BlockHeader last = chain.certified();
+        boolean sawItEnd = last.endsEpoch() && last.epoch() == epoch.roster().epoch();
+        epoch = begin(chain.roster(), sawItEnd && epoch.wasAuthoringBy(last.round()));
         context.peers().seated().forEach(peer -> epoch.greet(peer.id));
     }
 
@@ -172,7 +222,12 @@ public final class Replica {
     }
 
     public Progress progress() {
-        Optional<String> waitingFor = catchUp.waitingFor().or(epoch::waitingFor);
+        Optional<String> amounts = pieces.progress().map(": "::concat);
+        Optional<String> waitingFor = leap.waitingFor()
+                .map(snapshot -> snapshot + amounts.orElse(""))
+                .or(catchUp::waitingFor)
+                .or(epoch::waitingFor)
+                .or(() -> amounts.map("older posts"::concat));
         return new Progress(
                 epoch.roster().epoch(),
                 epoch.graph().highestRound(),

@@ -8,9 +8,12 @@ import java.util.function.IntFunction;
  * @param rules the same on every node of a network
  * @param pace for a roster of a given size
  */
-public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo) {
-    public static Settings standard(long uplinkBytesPerSecond, boolean sharesChecking) {
+public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
+    public static Settings standard(long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
         return new Settings(
-                Rules.STANDARD, size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking), Memo.NONE);
+                Rules.STANDARD,
+                size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking),
+                Memo.NONE,
+                replayLimit);
     }
 }

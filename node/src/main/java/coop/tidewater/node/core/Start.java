@@ -12,6 +12,7 @@ import java.util.List;
  * @param self the id of this node's seat
  * @param certified the ledger's newest certified block, or the genesis
  * @param roster the roster of the block after that one
+ * @param hasState whether the ledger holds the state of that block. If not, it must come from a snapshot
  * @param logged the whole event log, synced, in the order written; this node's newest event is never trimmed from it
  * @param diskIsOriginal the folder was made when the network was founded, or it holds an event of this node's own; and
  *     it was neither found damaged nor declared restored since. Only such a disk may restart a network that stands still
@@ -22,6 +23,7 @@ public record Start(
         int self,
         BlockHeader certified,
         Roster roster,
+        boolean hasState,
         List<Event> logged,
         boolean diskIsOriginal,
         long seed) {}

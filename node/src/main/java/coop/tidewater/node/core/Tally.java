@@ -30,6 +30,13 @@ public final class Tally {
         BLOCKS_FETCHED,
         BLOCKS_REJECTED,
         CERTIFICATES_FETCHED,
+        SNAPSHOTS_BEGUN,
+        SNAPSHOTS_REPLACED,
+        SNAPSHOTS_RESTORED,
+        PIECES_KEPT,
+        PIECE_BYTES_KEPT,
+        PIECES_FORGED,
+        PIECES_LATE,
         STARTS_FROM_DISK,
         STARTS_AHEAD,
         EPOCHS_ENTERED

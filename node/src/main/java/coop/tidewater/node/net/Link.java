@@ -34,8 +34,8 @@ final class Link extends ByteToMessageDecoder {
     static final int SILENCE_MILLIS = 6_000;
 
     static final int MAX_FRAME_BYTES = 4 << 20;
-    /** A block has to fit in one frame. Only a peer that was asked for blocks may send one this large. */
-    static final int MAX_BLOCKS_FRAME_BYTES = 512 << 20;
+    /** A block has to fit in one frame. Only a peer that owes an answer may send one this large. */
+    static final int MAX_ANSWER_FRAME_BYTES = 512 << 20;
 
     /** With this much handed to the replica and not yet dealt with, reading stops and TCP holds the peer back. */
     private static final int MAX_UNHANDLED_BYTES = 512 << 10;
@@ -51,7 +51,7 @@ final class Link extends ByteToMessageDecoder {
     private final AtomicInteger unhandledBytes = new AtomicInteger();
     private @Nullable PublicKey key;
     private int peer = -1;
-    private int unansweredFetches;
+    private int unansweredRequests;
     private @Nullable Throwable failure;
 
     Link(Mesh mesh, Channel channel, Hash network, Traffic traffic) {
@@ -82,7 +82,7 @@ final class Link extends ByteToMessageDecoder {
     }
 
     /** A link never skips a message, so one whose queue is full is closed. The replica repairs what was lost. */
-    void write(byte[] frame, boolean isFetch) {
+    void write(byte[] frame, boolean isRequest) {
         if (failure != null || !channel.isActive()) {
             return;
         }
@@ -91,7 +91,7 @@ final class Link extends ByteToMessageDecoder {
             close(new IOException("it does not keep up with what is sent to it"));
             return;
         }
-        unansweredFetches += isFetch ? 1 : 0;
+        unansweredRequests += isRequest ? 1 : 0;
         channel.write(Unpooled.wrappedBuffer(frame));
     }
 
@@ -114,7 +114,7 @@ final class Link extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         while (failure == null && in.readableBytes() >= Integer.BYTES) {
             int length = in.getInt(in.readerIndex());
-            if (length < 0 || length > (unansweredFetches > 0 ? MAX_BLOCKS_FRAME_BYTES : MAX_FRAME_BYTES)) {
+            if (length < 0 || length > (unansweredRequests > 0 ? MAX_ANSWER_FRAME_BYTES : MAX_FRAME_BYTES)) {
                 reject(new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes is too long"));
             } else if (in.readableBytes() < Integer.BYTES + length) {
                 return;
@@ -152,8 +152,8 @@ final class Link extends ByteToMessageDecoder {
 
     private void deliver(Message message, int weightBytes) {
         traffic.receivedMessages.increment();
-        if (message instanceof Message.Blocks && unansweredFetches > 0) {
-            unansweredFetches--;
+        if (message instanceof Message.Answer && unansweredRequests > 0) {
+            unansweredRequests--;
         }
         if (unhandledBytes.addAndGet(weightBytes) > MAX_UNHANDLED_BYTES) {
             channel.config().setAutoRead(false);

@@ -85,7 +85,7 @@ public final class Mesh implements AutoCloseable {
         void received(int peer, Message message, Runnable handled);
     }
 
-    private record Posting(int[] peers, byte[] frame, boolean isFetch) {}
+    private record Posting(int[] peers, byte[] frame, boolean isRequest) {}
 
     private final NodeConfig config;
     private final PublicKey ownKey;
@@ -149,7 +149,7 @@ public final class Mesh implements AutoCloseable {
 
     /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */
     public void send(int[] peers, Message message) {
-        postings.add(new Posting(peers, Link.frame(message::encode), message instanceof Message.Fetch));
+        postings.add(new Posting(peers, Link.frame(message::encode), message instanceof Message.Request));
     }
 
     /** Sends all that waits, in one write to each peer. */
@@ -180,7 +180,7 @@ public final class Mesh implements AutoCloseable {
             for (int peer : posting.peers()) {
                 Link link = links.get(peer);
                 if (link != null) {
-                    link.write(posting.frame(), posting.isFetch());
+                    link.write(posting.frame(), posting.isRequest());
                     written.add(link);
                 }
             }

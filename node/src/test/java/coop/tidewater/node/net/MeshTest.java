@@ -174,7 +174,20 @@ class MeshTest {
         void start(Roster roster) {
             Path none = Path.of("");
             var config = new NodeConfig(
-                    seat.id(), none, none, none, none, address, address, Optional.empty(), Map.of(), 1, true, 0);
+                    seat.id(),
+                    none,
+                    Optional.empty(),
+                    none,
+                    none,
+                    address,
+                    address,
+                    Optional.empty(),
+                    Map.of(),
+                    1,
+                    true,
+                    0,
+                    0,
+                    1);
             mesh = new Mesh(config, keys.nodeKey(), NETWORK, roster, this);
             mesh.start();
         }

@@ -1,17 +1,18 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.roster.Roster;
-import java.util.List;
 import java.util.Optional;
 
 /** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
-public interface Books {
+public interface Books extends Donor, Restorable {
     /** A block, and the roster of the one after it. */
     record Head(BlockHeader header, Roster nextRoster) {}
 
@@ -33,7 +34,14 @@ public interface Books {
     /** The newest certified block that would survive a loss of power. */
     BlockHeader durable();
 
-    List<Block> blocks(long fromHeight, int maxBytes);
+    /** Another disk, which holds what this one does now. */
+    Books copy();
+
+    /** Changes a record of the state on the disk, as no checksum would notice. */
+    void damage();
+
+    /** Reads all that a snapshot may have left out, and throws if any of it is missing or wrong. */
+    void readEveryPost();
 
     /** As of the newest certified block. */
     Fate fate(Action action);

@@ -20,5 +20,8 @@ public interface Logbook {
     /** Allows the events of earlier epochs, and those below this round, to be forgotten. */
     void trim(long epoch, long round);
 
+    /** Another disk, which holds what is synced on this one now. */
+    Logbook copy();
+
     record Entry(Event event, boolean isOwn) {}
 }

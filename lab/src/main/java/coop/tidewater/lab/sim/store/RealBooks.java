@@ -5,13 +5,21 @@ import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
@@ -23,7 +31,6 @@ import java.util.random.RandomGenerator;
 /** The real {@link Ledger} on a store in memory, with checkpoints every few blocks. */
 public final class RealBooks implements Books {
     private static final int MAX_BLOCKS_PER_SYNC = 32;
-    private static final int MAX_BLOCKS_PER_CHECKPOINT = 128;
 
     /** The ledger promises to find the receipts of this many. */
     private static final int CHECKPOINTS_WITH_RECEIPTS = 256;
@@ -33,25 +40,59 @@ public final class RealBooks implements Books {
     private final Predicate<Action> verifies;
     private final RandomGenerator random;
     private final Cadence cadence;
+    private final Upkeep upkeep;
     private Ledger ledger;
+    private long skippedHeight;
 
-    public RealBooks(Genesis genesis, MemoryStore founded, Predicate<Action> verifies, RandomGenerator random) {
+    public RealBooks(
+            Genesis genesis, MemoryStore store, Upkeep upkeep, Predicate<Action> verifies, RandomGenerator random) {
+        this.upkeep = upkeep;
         this.genesis = genesis;
-        this.store = founded;
+        this.store = store;
         this.verifies = verifies;
         this.random = random;
         this.cadence = new Cadence(
                 1 + random.nextInt(MAX_BLOCKS_PER_SYNC),
-                1 + random.nextInt(MAX_BLOCKS_PER_CHECKPOINT),
+                upkeep.blocksPerCheckpoint(),
                 Cadence.STANDARD.actionsPerCheckpoint(),
                 Cadence.STANDARD.bytesPerCheckpoint());
-        this.ledger = Ledger.open(genesis, store);
+        this.ledger = openLedger();
+    }
+
+    private Ledger openLedger() {
+        return Ledger.open(genesis, store, Runnable::run, cadence, upkeep.historyBytes());
     }
 
     @Override
     public Head open() {
-        ledger = Ledger.open(genesis, store, Runnable::run, cadence);
-        return new Head(certified(), ledger.roster());
+        ledger = openLedger();
+        return headOf(ledger.head());
+    }
+
+    @Override
+    public Books copy() {
+        var copy = new RealBooks(genesis, store.copy(), upkeep, verifies, random);
+        copy.skippedHeight = skippedHeight;
+        return copy;
+    }
+
+    @Override
+    public void damage() {
+        Table table =
+                List.of(Table.ACCOUNTS, Table.SPACES, Table.POST_PAGE_ROOTS).get(random.nextInt(3));
+        store.get(table, 0).map(byte[]::clone).ifPresent(record -> {
+            record[random.nextInt(record.length)] ^= 1;
+            store.write(List.of(Run.of(table, 0, random.nextBoolean() ? record : new byte[0])));
+            store.sync();
+        });
+    }
+
+    @Override
+    public void readEveryPost() {
+        var query = new Query.OfPost(0);
+        while (ledger.read(query).open(query).isPresent()) {
+            query = new Query.OfPost(query.post() + 1);
+        }
     }
 
     @Override
@@ -95,8 +136,49 @@ public final class RealBooks implements Books {
     }
 
     @Override
-    public List<Block> blocks(long fromHeight, int maxBytes) {
-        return ledger.blocks(fromHeight, maxBytes);
+    public List<Block> blocks(long fromHeight, int maxCount, long maxBytes) {
+        return ledger.blocks(fromHeight, maxCount, maxBytes);
+    }
+
+    @Override
+    public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
+        return ledger.epochChanges(fromEpoch, maxCount);
+    }
+
+    @Override
+    public List<Anchor> snapshots() {
+        return ledger.snapshots();
+    }
+
+    @Override
+    public Optional<byte[]> piece(PieceId id) {
+        return ledger.piece(id);
+    }
+
+    @Override
+    public boolean hasState() {
+        return ledger.hasState();
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        skippedHeight = Math.max(skippedHeight, snapshot.header().height());
+        ledger.restore(snapshot, changes);
+    }
+
+    @Override
+    public Delivery take(PieceId id, byte[] bytes) {
+        return ledger.take(id, bytes);
+    }
+
+    @Override
+    public Shortfall takeShortfall() {
+        return ledger.takeShortfall();
+    }
+
+    @Override
+    public Applied head() {
+        return ledger.head();
     }
 
     @Override
@@ -108,9 +190,12 @@ public final class RealBooks implements Books {
         };
     }
 
+    /** A node has no receipts for the blocks that it has pruned, or that a snapshot took it past. */
     private Fate closed() {
+        long checkpoints =
+                upkeep.historyBytes() == Ledger.KEEP_ALL_HISTORY ? CHECKPOINTS_WITH_RECEIPTS : Shelf.SNAPSHOTS;
         return new Fate.Closed(
-                certified().height() - (long) CHECKPOINTS_WITH_RECEIPTS * cadence.blocksPerCheckpoint() + 1);
+                1 + Math.max(skippedHeight, certified().height() - checkpoints * cadence.blocksPerCheckpoint()));
     }
 
     private static Fate verified(Receipt receipt) {

@@ -89,6 +89,13 @@ public final class RealLogbook implements Logbook {
     }
 
     @Override
+    public Logbook copy() {
+        var copy = new RealLogbook(network, random);
+        disk.copyTo(copy.disk);
+        return copy;
+    }
+
+    @Override
     public boolean losePower() {
         return disk.losePower();
     }

@@ -50,6 +50,16 @@ final class SimulatedDisk implements Disk {
         return wasUnsynced;
     }
 
+    /** The other disk gets what is synced on this one. */
+    void copyTo(SimulatedDisk other) {
+        files.forEach((number, file) -> {
+            var copy = new File();
+            copy.bytes.raw(file.bytes.buffer(), 0, file.syncedBytes);
+            copy.syncedBytes = file.syncedBytes;
+            other.files.put(number, copy);
+        });
+    }
+
     /** Sectors reach the disk in any order, so a hole may have good bytes after it. */
     private void garble(Encoder bytes, int fromOffset) {
         if (bytes.size() > fromOffset && random.nextBoolean()) {

@@ -1,6 +1,10 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -11,15 +15,19 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
@@ -91,7 +99,8 @@ public final class StandInHistory {
 
     /** One node's progress through the history. What it has seen certified is on its disk at once. */
     private final class Copy implements Books {
-        private final List<CertifiedHeader> certified = new ArrayList<>();
+        private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
+        private final StandInSnapshots snapshots = new StandInSnapshots();
         private BlockHeader applied = genesis.header();
 
         @Override
@@ -119,12 +128,15 @@ public final class StandInHistory {
 
         @Override
         public void certify(CertifiedHeader block) {
-            certified.add(block);
+            certified.put(block.header().height(), block);
+            snapshots.certified(block);
         }
 
         @Override
         public BlockHeader certified() {
-            return certified.isEmpty() ? genesis.header() : certified.getLast().header();
+            return certified.isEmpty()
+                    ? genesis.header()
+                    : certified.lastEntry().getValue().header();
         }
 
         @Override
@@ -133,16 +145,79 @@ public final class StandInHistory {
         }
 
         @Override
-        public List<Block> blocks(long fromHeight, int maxBytes) {
+        public List<Block> blocks(long fromHeight, int maxCount, long maxBytes) {
             var blocks = new ArrayList<Block>();
             long bytes = 0;
-            for (long height = fromHeight; height <= certified.size() && bytes < maxBytes; height++) {
-                byte[] body = Objects.requireNonNull(pages.get(height)).body();
-                blocks.add(new Block(certified.get((int) height - 1), body));
-                bytes += body.length;
+            for (long height = fromHeight; bytes < maxBytes && blocks.size() < maxCount; height++) {
+                CertifiedHeader header = certified.get(height);
+                if (header == null) {
+                    break;
+                }
+                blocks.add(new Block(
+                        header, Objects.requireNonNull(pages.get(height)).body()));
+                bytes += blocks.getLast().body().length;
             }
             return blocks;
         }
+
+        @Override
+        public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
+            return List.of();
+        }
+
+        @Override
+        public List<Anchor> snapshots() {
+            return snapshots.blocks();
+        }
+
+        @Override
+        public Optional<byte[]> piece(PieceId id) {
+            return snapshots.piece(id);
+        }
+
+        @Override
+        public boolean hasState() {
+            return snapshots.target().isEmpty();
+        }
+
+        @Override
+        public void restore(Anchor snapshot, List<EpochChange> changes) {
+            snapshots.restore(snapshot);
+        }
+
+        @Override
+        public Delivery take(PieceId id, byte[] bytes) {
+            Optional<CertifiedHeader> target = snapshots.target().flatMap(Anchor::certified);
+            Delivery delivery = snapshots.take(id, bytes);
+            if (target.isPresent() && hasState()) {
+                applied = target.get().header();
+                certified.put(applied.height(), target.get());
+            }
+            return delivery;
+        }
+
+        @Override
+        public Shortfall takeShortfall() {
+            return snapshots.takeShortfall();
+        }
+
+        @Override
+        public Applied head() {
+            return new Applied(certified(), genesis.roster());
+        }
+
+        @Override
+        public Books copy() {
+            throw new UnsupportedOperationException("only the real ledger has a disk");
+        }
+
+        @Override
+        public void damage() {
+            throw new UnsupportedOperationException("only the real ledger has a disk");
+        }
+
+        @Override
+        public void readEveryPost() {}
 
         /** Another thread may be placing the action just now, but then beyond what this node has seen certified. */
         @Override

@@ -31,6 +31,14 @@ public final class StandInLogbook implements Logbook {
     public void interrupt(List<Entry> entries) {}
 
     @Override
+    public Logbook copy() {
+        var copy = new StandInLogbook();
+        copy.events.addAll(events);
+        copy.ownNewest = ownNewest;
+        return copy;
+    }
+
+    @Override
     public boolean losePower() {
         return false;
     }

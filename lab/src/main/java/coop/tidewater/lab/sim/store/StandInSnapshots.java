@@ -1,0 +1,117 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's snapshots in a large simulation. They have no contents, but as many pieces, of the same size, as a real
+ * node fetched after 48 million actions among 2 million members; and as at the peak, no two snapshots share a hot piece.
+ */
+final class StandInSnapshots {
+    private static final int HOT_PIECES = 2_000;
+    private static final int PAGES = 18_750;
+    private static final int MAX_PAGES_ASKED = 256;
+    private static final byte[] PIECE = new byte[62_000];
+
+    private final Deque<Anchor> shelfNewestFirst = new ArrayDeque<>();
+    private final Set<PieceId> lacking = new HashSet<>();
+    private final List<PieceId> unannounced = new ArrayList<>();
+    private @Nullable Anchor target;
+    private int pagesUnasked;
+    private boolean isAfresh;
+
+    /** Takes a snapshot if one is due. */
+    void certified(CertifiedHeader block) {
+        long last = shelfNewestFirst.isEmpty()
+                ? 0
+                : shelfNewestFirst.getFirst().header().position();
+        if (block.header().position() - last >= Cadence.STANDARD.actionsPerCheckpoint()) {
+            shelve(Anchor.of(block));
+        }
+    }
+
+    private void shelve(Anchor block) {
+        shelfNewestFirst.addFirst(block);
+        if (shelfNewestFirst.size() > Shelf.SNAPSHOTS) {
+            shelfNewestFirst.removeLast();
+        }
+    }
+
+    List<Anchor> blocks() {
+        return List.copyOf(shelfNewestFirst);
+    }
+
+    Optional<byte[]> piece(PieceId id) {
+        boolean isHeld = id.kind() == PieceId.Kind.POSTS
+                ? lacking.isEmpty()
+                : shelfNewestFirst.stream()
+                        .anyMatch(block -> block.header().eventsHash().equals(id.root()));
+        return isHeld ? Optional.of(PIECE) : Optional.empty();
+    }
+
+    Optional<Anchor> target() {
+        return Optional.ofNullable(target);
+    }
+
+    void restore(Anchor snapshot) {
+        target = snapshot;
+        beginAfresh(0);
+        need(new PieceId(PieceId.Kind.MANIFEST, 0, snapshot.header().eventsHash()));
+    }
+
+    Delivery take(PieceId id, byte[] bytes) {
+        if (!lacking.contains(id)) {
+            return Delivery.SURPLUS;
+        }
+        if (!Arrays.equals(bytes, PIECE)) {
+            return Delivery.FORGED;
+        }
+        lacking.remove(id);
+        if (id.kind() == PieceId.Kind.MANIFEST) {
+            IntStream.range(0, HOT_PIECES).forEach(piece -> need(new PieceId(PieceId.Kind.ACCOUNTS, piece, id.root())));
+        } else if (target != null && lacking.isEmpty()) {
+            shelve(target);
+            target = null;
+            beginAfresh(PAGES);
+        }
+        while (pagesUnasked > 0 && lacking.size() < MAX_PAGES_ASKED) {
+            need(new PieceId(PieceId.Kind.POSTS, --pagesUnasked, Hash.ZERO));
+        }
+        return Delivery.KEPT;
+    }
+
+    Shortfall takeShortfall() {
+        var shortfall = new Shortfall(isAfresh, List.of(), List.copyOf(unannounced), lacking.size() + pagesUnasked);
+        unannounced.clear();
+        isAfresh = false;
+        return shortfall;
+    }
+
+    private void beginAfresh(int pages) {
+        lacking.clear();
+        unannounced.clear();
+        pagesUnasked = pages;
+        isAfresh = true;
+    }
+
+    private void need(PieceId id) {
+        lacking.add(id);
+        unannounced.add(id);
+    }
+}

@@ -1,0 +1,44 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.snapshot.Backfill;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import java.util.Optional;
+
+/** A state that is loaded and checked, with the parts that carry it forward. */
+record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, Backfill backfill) {
+    /** At the newest certified block on the disk. Empty if the store's state is not the one that its checkpoint names. */
+    static Optional<Books> open(Genesis genesis, Vault vault, Checkpoint checkpoint, Cadence cadence) {
+        State state;
+        try {
+            state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount());
+        } catch (NotHeldException notWhole) {
+            return Optional.empty();
+        }
+        var index = new ReceiptIndex(
+                vault.disk(), checkpoint.ordinal(), checkpoint.anchor().header().height());
+        var books = new Books(
+                state,
+                new Chain(genesis, state),
+                index,
+                new Archivist(checkpoint, state, vault, index, cadence),
+                new Backfill(state, vault.disk()));
+        books.replayOwnBlocks(vault.history());
+        books.archivist.sync();
+        return Optional.of(books);
+    }
+
+    private void replayOwnBlocks(History history) {
+        try {
+            Optional<Block> next;
+            while ((next = history.block(chain.newest().header().height() + 1)).isPresent()) {
+                Chain.Link link = chain.takeCertified(chain.replay(next.get()).header());
+                archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
+            }
+        } catch (NotHeldException afterRepair) {
+            // The block changes a post that is being fetched anew. Peers have it, and the blocks after it.
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package coop.tidewater.ledger.snapshot;
+
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import java.util.List;
+import java.util.Optional;
+
+/** A ledger as it helps peers to catch up. Any thread may call it, and it may wait for the disk. */
+public interface Donor {
+    /** Consecutive certified blocks within both limits; but at least one, if the first is kept here. */
+    List<Block> blocks(long fromHeight, int maxCount, long maxBytes);
+
+    /** The blocks that ended {@code fromEpoch} and the epochs after it, each with the roster that it named. */
+    List<EpochChange> epochChanges(long fromEpoch, int maxCount);
+
+    /** The blocks whose state it can serve, the newest first. */
+    List<Anchor> snapshots();
+
+    Optional<byte[]> piece(PieceId id);
+}

@@ -1,0 +1,88 @@
+package coop.tidewater.ledger.snapshot;
+
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The top of a state's trees, down to the roots of the pieces: about 100 KB for 2 million members and 50 GB of posts. */
+public final class Manifest {
+    private final StateSummary summary;
+    private final Map<HotTable, List<Hash>> pieceRoots = new EnumMap<>(HotTable.class);
+
+    private Manifest(StateSummary summary, Function<HotTable, List<Hash>> rootsOf) {
+        this.summary = summary;
+        for (HotTable hot : HotTable.values()) {
+            pieceRoots.put(hot, rootsOf.apply(hot));
+        }
+    }
+
+    /** Of the certified state. It hashes nothing. */
+    public static Manifest of(State state) {
+        return new Manifest(
+                state.certifiedSummary(), hot -> state.certifiedTree(hot.table).subtreeRoots(HotTable.PIECE_LEVEL));
+    }
+
+    StateSummary summary() {
+        return summary;
+    }
+
+    /** The counts fix the shape of each tree, so roots that lead to the certified one are the true ones. */
+    boolean leadsTo(Hash stateRoot) {
+        return summary.root().equals(stateRoot) && Stream.of(HotTable.values()).allMatch(this::leadsToItsRoot);
+    }
+
+    private boolean leadsToItsRoot(HotTable hot) {
+        StateSummary.Extent extent = hot.extentIn(summary);
+        List<Hash> roots = rootsOf(hot);
+        return roots.size() == Math.ceilDiv(extent.count(), HotTable.PIECE_RECORDS)
+                && (roots.isEmpty() || MerkleTree.of(roots).root().equals(extent.root()));
+    }
+
+    List<PieceId> piecesOf(HotTable hot) {
+        List<Hash> roots = rootsOf(hot);
+        return IntStream.range(0, roots.size())
+                .mapToObj(piece -> new PieceId(hot.kind, piece, roots.get(piece)))
+                .toList();
+    }
+
+    boolean names(PieceId hotPiece) {
+        List<Hash> roots = rootsOf(HotTable.of(hotPiece.kind()));
+        return hotPiece.number() < roots.size() && roots.get(hotPiece.number()).equals(hotPiece.root());
+    }
+
+    /** Whether these are the records of a piece that this manifest names. */
+    boolean vouchesFor(PieceId hotPiece, Run records) {
+        HotTable hot = HotTable.of(hotPiece.kind());
+        long recordsLeft = hot.extentIn(summary).count() - HotTable.firstKeyOf(hotPiece.number());
+        return records.size() == Math.min(recordsLeft, HotTable.PIECE_RECORDS)
+                && records.key(records.size() - 1) == HotTable.firstKeyOf(hotPiece.number()) + records.size() - 1
+                && hot.rootOf(records).equals(Optional.of(hotPiece.root()));
+    }
+
+    private List<Hash> rootsOf(HotTable hot) {
+        return Objects.requireNonNull(pieceRoots.get(hot));
+    }
+
+    static Manifest decode(Decoder in) {
+        return new Manifest(StateSummary.decode(in), _ -> in.list(Integer.MAX_VALUE, Hash::decode));
+    }
+
+    byte[] bytes() {
+        var out = new Encoder();
+        summary.encode(out);
+        pieceRoots.values().forEach(roots -> out.list(roots, Hash::encode));
+        return out.toBytes();
+    }
+}

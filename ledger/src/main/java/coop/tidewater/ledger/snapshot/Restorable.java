@@ -1,0 +1,28 @@
+package coop.tidewater.ledger.snapshot;
+
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import java.util.List;
+
+/** A ledger as it takes its state from peers. Only its writer calls this. */
+public interface Restorable {
+    /** False from {@link #restore} until the hot state is whole, and from the start on a disk whose state is not. */
+    boolean hasState();
+
+    /**
+     * Gives up the present state and the uncertified blocks, to reach the state of this block instead.
+     *
+     * @param snapshot a block whose certificate the caller has checked
+     * @param changes all those between this ledger's roster and the roster after that block, also checked
+     */
+    void restore(Anchor snapshot, List<EpochChange> changes);
+
+    /** Checks a piece and keeps it. Once the hot state is whole, it is synced and loaded before this returns. */
+    Delivery take(PieceId id, byte[] bytes);
+
+    Shortfall takeShortfall();
+
+    /** The newest certified block, and the roster after it. */
+    Applied head();
+}

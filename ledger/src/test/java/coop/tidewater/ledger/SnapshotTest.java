@@ -1,0 +1,231 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Space;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One ledger is restored from another, by hand, in a history that posts and erases all the time. */
+class SnapshotTest {
+    private static final Cadence OFTEN = new Cadence(3, 5, 1 << 20, 1 << 20);
+
+    private final RandomHistory history = new RandomHistory(3, 120);
+    private final Genesis genesis = history.town.genesis;
+    private final Ledger donor = open(history.town.founded.copy());
+    private final Deque<PieceId> wanted = new ArrayDeque<>();
+    private final List<PieceId> fetched = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itFollowsBlocksWithOnlyThePostsThatTheyChangeAndThenFillsInTheRest(boolean isEmpty) {
+        advance(donor, 60);
+        Ledger ledger = open(isEmpty ? new MemoryStore() : history.town.founded.copy());
+        assertThat(ledger.hasState()).isEqualTo(!isEmpty);
+        restoreHotState(ledger);
+
+        assertThat(Town.read(ledger, new Query.OfAccount(1))).isEqualTo(Town.read(donor, new Query.OfAccount(1)));
+        assertThatThrownBy(() -> ledger.read(new Query.OfPost(Town.OLD_POSTS))).isInstanceOf(NotHeldException.class);
+        assertThat(Town.read(ledger, new Query.OfPost(1 << 20))).isEmpty();
+
+        advance(donor, history.blocks());
+        int waits = 0;
+        while (ledger.applied().height() < history.blocks()) {
+            try {
+                advance(ledger, ledger.applied().height() + 1);
+            } catch (NotHeldException notYet) {
+                waits++;
+                Shortfall shortfall = ledger.takeShortfall();
+                wanted.addAll(shortfall.pieces());
+                assertThat(shortfall.urgent()).isNotEmpty().allMatch(id -> deliver(ledger, id) == Delivery.KEPT);
+            }
+        }
+        assertThat(waits).isPositive();
+        fetchAll(ledger);
+        assertHoldsEverything(ledger);
+        assertThat(ledger.stateHashAt(1)).isEmpty();
+        assertThat(ledger.blocks(1, 1)).isEmpty();
+        assertThat(ledger.lacksRecentReceipts()).isTrue();
+        for (long position = donor.blocks(60, 1).getFirst().header().position();
+                position <= donor.applied().position();
+                position++) {
+            assertThat(ledger.stateHashAt(position + 1)).isEqualTo(donor.stateHashAt(position + 1));
+        }
+    }
+
+    @Test
+    void onlyWhatDiffersIsFetchedAndAWrongRecordIsADifference() {
+        advance(donor, history.blocks());
+        MemoryStore store = history.town.founded.copy();
+        advance(open(store), history.blocks());
+        store.write(List.of(Run.of(Table.SPACES, 0, Space.empty("wrong", true).bytes())));
+
+        Ledger ledger = open(store);
+        restoreHotState(ledger);
+        fetchAll(ledger);
+
+        assertThat(fetched).extracting(PieceId::kind).containsExactly(PieceId.Kind.MANIFEST, PieceId.Kind.SPACES);
+        NaiveTwinTest.checkEverything(history, ledger);
+    }
+
+    @Test
+    void noPieceWithAChangedByteOrAnotherLengthIsKept() {
+        advance(donor, 10);
+        Ledger ledger = open(new MemoryStore());
+        ledger.restore(donor.snapshots().getFirst(), List.of());
+        for (PieceId id; (id = nextWanted(ledger)) != null; ) {
+            byte[] genuine = donor.piece(id).orElseThrow();
+            for (int i = 0; i < genuine.length; i += 1 + i / 40) {
+                byte[] changed = genuine.clone();
+                changed[i] ^= 1;
+                assertThat(ledger.take(id, changed)).isEqualTo(Delivery.FORGED);
+                assertThat(ledger.take(id, Arrays.copyOf(genuine, i))).isEqualTo(Delivery.FORGED);
+            }
+            assertThat(deliver(ledger, id)).isEqualTo(Delivery.KEPT);
+            assertThat(ledger.take(id, genuine)).isEqualTo(Delivery.SURPLUS);
+        }
+        assertThat(fetched).extracting(PieceId::kind).contains(PieceId.Kind.values());
+    }
+
+    @Test
+    void aLossOfPowerAtAnyMomentCostsOnlyWhatWasNotSaved() {
+        advance(donor, 100);
+        Anchor older = donor.snapshots().getFirst();
+        advance(donor, history.blocks());
+        for (int seed = 0; seed < 40; seed++) {
+            var random = new Random(seed);
+            MemoryStore store = history.town.founded.copy();
+            Ledger first = open(store);
+            first.restore(donor.snapshots().getFirst(), List.of());
+            for (int pieces = random.nextInt(12); pieces > 0; pieces--) {
+                Optional.ofNullable(nextWanted(first)).ifPresent(id -> deliver(first, id));
+            }
+            boolean wasRestored = first.hasState();
+            store.losePower(random.nextInt(store.unsyncedWrites() + 1));
+
+            Ledger second = open(store);
+            if (!wasRestored) {
+                second.restore(random.nextBoolean() ? older : donor.snapshots().getFirst(), List.of());
+            }
+            fetchAll(second);
+            advance(second, history.blocks());
+            assertHoldsEverything(second);
+        }
+    }
+
+    @Test
+    void aRestorationThatWasCutShortResumes() {
+        advance(donor, history.blocks());
+        var store = new MemoryStore();
+        Ledger first = open(store);
+        first.restore(donor.snapshots().getFirst(), List.of());
+        IntStream.range(0, 3).forEach(_ -> deliver(first, nextWanted(first)));
+
+        restoreHotState(open(store));
+
+        assertThat(fetched.stream().filter(id -> id.kind() != PieceId.Kind.MANIFEST))
+                .hasSize(4)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLedgerOnDiskServesEachSnapshotAsItWasAndNoPageThatItLacks(@TempDir Path folder) {
+        advance(donor, 60);
+        try (Ledger middle = Ledger.open(genesis, Optional.empty(), folder, OFTEN, Ledger.KEEP_ALL_HISTORY)) {
+            restoreHotState(middle);
+            fetchAll(middle);
+            advance(middle, history.blocks());
+            middle.sync();
+            assertHoldsEverything(middle);
+
+            assertThat(fetched)
+                    .allSatisfy(id -> middle.piece(id)
+                            .ifPresentOrElse(
+                                    bytes -> assertThat(bytes)
+                                            .isEqualTo(donor.piece(id).orElseThrow()),
+                                    () -> assertThat(id.kind()).isEqualTo(PieceId.Kind.POSTS)));
+        }
+    }
+
+    @Test
+    void theHistoryLimitPrunesBlocksButNeitherTheStateNorTheTailOfASnapshot() {
+        MemoryStore store = history.town.founded.copy();
+        var always = new Cadence(1, 1, 1, 1);
+        advance(Ledger.open(genesis, store, Runnable::run, always, 0), 100);
+        Ledger ledger = Ledger.open(genesis, store, Runnable::run, always, 0);
+        advance(ledger, history.blocks());
+
+        assertThat(ledger.blocks(history.blocks() - Shelf.SNAPSHOTS - 1, 1)).isEmpty();
+        assertThat(ledger.blocks(history.blocks() - Shelf.SNAPSHOTS + 1, Long.MAX_VALUE))
+                .hasSize(Shelf.SNAPSHOTS);
+        assertThat(ledger.stateHashAt(1)).isEmpty();
+        assertHoldsEverything(ledger);
+    }
+
+    private Ledger open(MemoryStore store) {
+        return Ledger.open(genesis, store, Runnable::run, OFTEN);
+    }
+
+    private void advance(Ledger ledger, long height) {
+        while (ledger.applied().height() < height) {
+            ledger.certify(Town.certified(history.applyNext(ledger)));
+        }
+    }
+
+    private void restoreHotState(Ledger ledger) {
+        ledger.restore(donor.snapshots().getFirst(), List.of());
+        while (!ledger.hasState()) {
+            assertThat(deliver(ledger, nextWanted(ledger))).isEqualTo(Delivery.KEPT);
+        }
+        assertThat(ledger.durable()).isEqualTo(donor.snapshots().getFirst());
+    }
+
+    private void fetchAll(Ledger ledger) {
+        for (PieceId id; (id = nextWanted(ledger)) != null; ) {
+            assertThat(deliver(ledger, id)).isNotEqualTo(Delivery.FORGED);
+        }
+    }
+
+    private PieceId nextWanted(Ledger ledger) {
+        Shortfall shortfall = ledger.takeShortfall();
+        if (shortfall.isAfresh()) {
+            wanted.clear();
+        }
+        wanted.addAll(shortfall.pieces());
+        return wanted.poll();
+    }
+
+    private Delivery deliver(Ledger ledger, PieceId id) {
+        fetched.add(id);
+        return ledger.take(id, donor.piece(id).orElseThrow());
+    }
+
+    private void assertHoldsEverything(Ledger ledger) {
+        var read = new NaiveState(ledger);
+        assertThat(read.root()).isEqualTo(history.naive.root());
+        assertThat(read.bodies).containsExactlyElementsOf(history.naive.bodies);
+    }
+}

@@ -1,0 +1,142 @@
+package coop.tidewater.node;
+
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+
+import coop.tidewater.ledger.DivergenceException;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.protocol.api.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node running through the troubles that it can mend by itself: a damaged ledger, a block that differs from the
+ * certified one, and a full disk. Each is mended by stopping and starting again, which is always safe, and which checks
+ * the state against a certified root. After any other halt the node stays up, to say why, until a person has looked.
+ */
+final class Supervisor implements AutoCloseable {
+    /** The node stops with this much left, so that no write is cut short, and starts again with twice as much. */
+    static final long RESERVE_BYTES = 256_000_000;
+
+    private static final System.Logger LOG = System.getLogger(Node.class.getName());
+    private static final int MAX_REPAIRS_IN_A_ROW = 3;
+    private static final Duration RECOVERED_AFTER = Duration.ofMinutes(10);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+    private final NodeConfig config;
+    private final LongSupplier freeBytes;
+    private Node node;
+    private boolean awaitsRoom;
+    private int repairsInARow;
+    private long repairedNanos = System.nanoTime();
+    private String reported = "";
+    private long reportedNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
+
+    Supervisor(NodeConfig config, boolean isRestored, LongSupplier freeBytes) {
+        this.config = config;
+        this.freeBytes = freeBytes;
+        this.node = start(isRestored);
+    }
+
+    NodeStatus status() {
+        return node.status();
+    }
+
+    /** To be called a few times a second. */
+    void tend() {
+        long free = freeBytes.getAsLong();
+        if (status().phase() != NodeStatus.Phase.HALTED) {
+            report(status());
+            if (free < RESERVE_BYTES) {
+                awaitsRoom = true;
+                node.halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
+                        .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
+            }
+        } else if (free < RESERVE_BYTES) {
+            awaitsRoom |= node.failure().isPresent(); // Something else filled the disk, and a write failed.
+        } else if (awaitsRoom) {
+            if (free >= 2 * RESERVE_BYTES) {
+                awaitsRoom = false;
+                restartAfter(_ -> "the disk has room again");
+            }
+        } else {
+            node.failure().ifPresent(this::repair);
+        }
+    }
+
+    private void repair(Throwable failure) {
+        boolean isDamage = isDamage(failure);
+        if (repairsInARow >= MAX_REPAIRS_IN_A_ROW || !(isDamage || failure instanceof DivergenceException)) {
+            return;
+        }
+        repairsInARow = System.nanoTime() - repairedNanos > RECOVERED_AFTER.toNanos() ? 1 : repairsInARow + 1;
+        repairedNanos = System.nanoTime();
+        // Only certified blocks reach the disk, so a first divergence is mended by forgetting what memory held.
+        boolean distrustsDisk = isDamage || repairsInARow > 1;
+        restartAfter(data -> "the evidence is in " + data.keepEvidence(String.valueOf(failure.getMessage()))
+                + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : ""));
+    }
+
+    private void restartAfter(Remedy remedy) {
+        node.close();
+        apply(remedy);
+        node = start(false);
+    }
+
+    private Node start(boolean isRestored) {
+        try {
+            return Node.start(config, isRestored);
+        } catch (SetupException e) {
+            if (!isDamage(e.getCause())) {
+                throw e;
+            }
+            apply(data -> e.getMessage() + "; the ledger is kept in " + data.setLedgerAside());
+            return Node.start(config, isRestored);
+        }
+    }
+
+    private static boolean isDamage(@Nullable Throwable failure) {
+        return failure instanceof StoreException store && store.isDamage();
+    }
+
+    private interface Remedy {
+        /** Says what it did. */
+        String applyTo(DataFolder data) throws IOException;
+    }
+
+    private void apply(Remedy remedy) {
+        try (DataFolder data =
+                DataFolder.open(config.dataFolder(), config.readGenesis().hash(), config.id())) {
+            LOG.log(WARNING, "starting again: " + remedy.applyTo(data));
+        } catch (IOException e) {
+            throw SetupException.cannot("repair " + config.dataFolder(), e);
+        }
+    }
+
+    /** A new stage is logged at once, and new figures every few seconds. */
+    private void report(NodeStatus status) {
+        String line = status.phase().name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                + (status.reason().isEmpty() ? "" : "; " + status.reason());
+        boolean isDue = System.nanoTime() - reportedNanos >= REPORT_INTERVAL.toNanos();
+        if (!line.equals(reported) && (isDue || !stageOf(line).equals(stageOf(reported)))) {
+            LOG.log(INFO, line);
+            reported = line;
+            reportedNanos = System.nanoTime();
+        }
+    }
+
+    private static String stageOf(String line) {
+        return line.replaceAll("\\d+|:.*", "");
+    }
+
+    @Override
+    public void close() {
+        node.close();
+    }
+}

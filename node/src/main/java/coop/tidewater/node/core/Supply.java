@@ -1,0 +1,65 @@
+package coop.tidewater.node.core;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+
+/**
+ * Answers the peers that are catching up. They take turns, one answer is read at a time, and all of them together get
+ * only a share of the uplink, so neither a crowd nor a greedy peer slows this node's gossip.
+ */
+final class Supply {
+    private static final double SHARE_OF_UPLINK = 0.4;
+    private static final int BURST_MILLIS = 20;
+    /** More than an honest peer asks at once. The rest is dropped. */
+    private static final int MAX_REQUESTS_PER_PEER = 2 * Pieces.MAX_ASKED_PER_PEER;
+    /** What even an empty answer counts for, since it takes a read. */
+    private static final int ANSWER_OVERHEAD_BYTES = 2 << 10;
+
+    private final Context context;
+    private final double bytesPerSecond;
+    private final Allowance bytes = new Allowance();
+    private final SequencedMap<Integer, Queue<Message.Request>> turns = new LinkedHashMap<>();
+    private boolean isReading;
+
+    Supply(Context context, long uplinkBytesPerSecond) {
+        this.context = context;
+        this.bytesPerSecond = SHARE_OF_UPLINK * uplinkBytesPerSecond;
+    }
+
+    void receive(int peer, Message.Request request) {
+        Queue<Message.Request> waiting = turns.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+        if (waiting.size() < MAX_REQUESTS_PER_PEER) {
+            waiting.add(request);
+        }
+    }
+
+    void disconnected(int peer) {
+        turns.remove(peer);
+    }
+
+    void served(int peer, Message.Answer answer) {
+        isReading = false;
+        bytes.spend(ANSWER_OVERHEAD_BYTES + answer.sizeBytes());
+        context.effects().send(peer, answer);
+    }
+
+    long tick() {
+        if (isReading || turns.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        double balance = bytes.refill(context.nowMillis(), bytesPerSecond, bytesPerSecond * BURST_MILLIS / 1000);
+        if (balance < 0) {
+            return context.nowMillis() + 1 + (long) (-balance * 1000 / bytesPerSecond);
+        }
+        Map.Entry<Integer, Queue<Message.Request>> turn = turns.pollFirstEntry();
+        isReading = true;
+        context.effects().serve(turn.getKey(), turn.getValue().remove());
+        if (!turn.getValue().isEmpty()) {
+            turns.putLast(turn.getKey(), turn.getValue());
+        }
+        return Long.MAX_VALUE;
+    }
+}
