@@ -1,5 +1,6 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.load.Performance;
@@ -50,7 +51,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--node-cores", paramLabel = "C", description = "Pins each node to C cores of its own.")
     private @Nullable Integer nodeCores;
 
-    @Option(names = "--real-nodes", paramLabel = "1", description = "Not supported yet.")
+    @Option(names = "--real-nodes", paramLabel = "1", description = "Only node 0 is a process; the runner plays the others.")
     private @Nullable Integer realNodes;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run's temporary folder goes.")
@@ -66,10 +67,11 @@ public final class BenchCommand implements Callable<Integer> {
         Plan plan = planOptions.plan();
         requireSupported(plan);
         output.requireWritable();
-        Cores cores = nodeCores == null ? Cores.shared(plan.nodes()) : Cores.pinned(plan.nodes(), nodeCores);
+        int processes = realNodes == null ? plan.nodes() : realNodes;
+Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
-        try (LocalNetwork network = new LocalNetwork(plan, wide, parentFolder)) {
+        try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
             output.progress("founding %,d members, %,d spaces and %s GB of posts"
                     .formatted(
                             plan.workload().members(),
@@ -86,7 +88,12 @@ public final class BenchCommand implements Callable<Integer> {
             }
             options.put("wan", wide);
             options.put("node_cores", nodeCores);
-            options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, plan.nodes()));
+options.put("real_nodes", processes);
+network.played().ifPresent(played -> {
+options.put("played", PlayedNodes.DESCRIPTION);
+options.put("blocks_that_the_real_node_fetched", played.blocksServed());
+});
+            options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, processes));
             options.put("node_settings", nodeOptions.settings());
             options.put(
                     "machine_cores",
@@ -124,8 +131,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void requireSupported(Plan plan) {
-        if (realNodes != null) {
-            throw new WorkloadException("--real-nodes is not supported yet: every node is a real process");
+        if (realNodes != null && (realNodes != 1 || plan.nodes() < PlayedNodes.MIN_ROSTER_SIZE)) {
+throw new WorkloadException("--real-nodes can only be 1, of at least " + PlayedNodes.MIN_ROSTER_SIZE + " nodes");
+}
+if (realNodes != null && !plan.workload().faults().isEmpty()) {
+throw new WorkloadException("--real-nodes 1 takes no workload with faults: played nodes suffer none");
         }
     }
 

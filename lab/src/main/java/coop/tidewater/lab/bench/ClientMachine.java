@@ -107,8 +107,10 @@ final class ClientMachine implements AutoCloseable {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             IntStream.range(0, plan.nodes())
                     .filter(stage.share()::owns)
-                    .forEach(node ->
-                            meters.put(node, new Meter(http, endpoints.get(node).forMetrics(), clock)));
+                    .forEach(node -> endpoints
+                            .get(node)
+                            .forMetrics()
+                            .ifPresent(api -> meters.put(node, new Meter(http, api, clock))));
             try {
                 return driver.run(
                         clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);

@@ -1,6 +1,9 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.disk.VolatileDisk;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.lab.played.PlayedNodes;
+import java.util.Optional;
 import coop.tidewater.lab.wan.Conditions;
 import coop.tidewater.lab.wan.Proxy;
 import coop.tidewater.lab.workload.Fault;
@@ -20,19 +23,26 @@ import java.util.function.Consumer;
 
 /** A plan's nodes as processes on this machine. Only the links that the plan will disturb go through the proxy. */
 final class LocalNetwork implements AutoCloseable {
-    private final Plan plan;
+    /** One node's 299 links are as many as a whole network of this size has. */
+ private static final int PROXIED_LIKE_NODES = 25;
+
+private final Plan plan;
     private final boolean wide;
+ private final int realNodes;
     private final Scratch scratch;
     private final Proxy proxy;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Thread onInterrupt = new Thread(this::stop, "stop nodes");
+ private Optional<PlayedNodes> played = Optional.empty();
 
-    LocalNetwork(Plan plan, boolean wide, Path parentFolder) throws IOException {
+    /** @param realNodes all of them, or 1 if the others are {@link PlayedNodes} */
+ LocalNetwork(Plan plan, int realNodes, boolean wide, Path parentFolder) throws IOException {
         this.plan = plan;
         this.wide = wide;
+ this.realNodes = realNodes;
         scratch = new Scratch(parentFolder);
-        proxy = new Proxy(plan.nodes(), Conditions.calm(wide), plan.workload().random("loss"));
+        proxy = new Proxy(realNodes < plan.nodes() ? PROXIED_LIKE_NODES : realNodes, Conditions.calm(wide), plan.workload().random("loss"));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 
@@ -46,13 +56,18 @@ final class LocalNetwork implements AutoCloseable {
         NetworkFolder folder = new NetworkFolder(scratch.path());
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(folder.foundingState(), peerAddresses);
-        for (int node = 0; node < plan.nodes(); node++) {
+        List<NodeConfig> toPlay = new ArrayList<>();
+for (int node = 0; node < plan.nodes(); node++) {
             Address api = ports.get(plan.nodes() + node);
             Map<String, String> settings = detours(node, peerAddresses);
             settings.putAll(options.settings());
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
-            List<String> command = new ArrayList<>(cores.prefix(node));
-            command.addAll(options.command(home, options.heapMegabytes(plan, plan.nodes()), cores.perNode()));
+            if (node >= realNodes) {
+ toPlay.add(NodeConfig.read(home.configFile()));
+ continue;
+ }
+             List<String> command = new ArrayList<>(cores.prefix(node));
+            command.addAll(options.command(home, options.heapMegabytes(plan, realNodes), cores.perNode()));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
             if (shim != null && suffers(node, Fault.PowerLoss.class)) {
                 nodes.getLast().noteSyncs(shim);
@@ -61,14 +76,21 @@ final class LocalNetwork implements AutoCloseable {
             endpoints.add(
                     new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
         }
-        return genesis;
+        if (!toPlay.isEmpty()) {
+ var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);
+ played = Optional.of(others);
+ toPlay.forEach(config -> endpoints.add(Endpoint.played(others.doorOf(config.id()))));
+ }
+ return genesis;
     }
 
     void start() throws IOException {
         for (LocalNode node : nodes) {
-            node.start();
-        }
-    }
+            node.start(); }
+ played.ifPresent(PlayedNodes::start);
+ }
+
+ Optional<PlayedNodes> played() { return played; }
 
     List<Endpoint> endpoints() {
         return endpoints;
@@ -104,6 +126,7 @@ final class LocalNetwork implements AutoCloseable {
 
     @Override
     public void close() {
+ played.ifPresent(PlayedNodes::close);
         stop();
         proxy.close();
         Runtime.getRuntime().removeShutdownHook(onInterrupt);
@@ -117,7 +140,7 @@ final class LocalNetwork implements AutoCloseable {
     /** Of each pair, the node with the higher number dials. */
     private Map<String, String> detours(int node, List<Address> peerAddresses) throws IOException {
         Map<String, String> settings = new HashMap<>();
-        for (int peer = 0; peer < node; peer++) {
+        for (int peer = 0; peer < Math.min(node, realNodes); peer++) {
             if (isDisturbed(node) || isDisturbed(peer)) {
                 int port = proxy.open(node, peer, peerAddresses.get(peer).resolve())
                         .getPort();

@@ -4,7 +4,9 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -18,11 +20,15 @@ public final class Connections {
     private final List<List<NodeClient>> byNode;
 
     public Connections(Transport transport, Verifier verifier, List<InetSocketAddress> nodes) {
-        int each = Math.ceilDiv(MIN_IN_ALL, nodes.size());
+        int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
+        // Played nodes share addresses, and so connections.
+        var byAddress = new HashMap<InetSocketAddress, List<NodeClient>>();
         byNode = nodes.stream()
-                .map(address -> Stream.generate(() -> transport.connect(address, verifier))
-                        .limit(each)
-                        .toList())
+                .map(address -> byAddress.computeIfAbsent(
+                        address,
+                        _ -> Stream.generate(() -> transport.connect(address, verifier))
+                                .limit(each)
+                                .toList()))
                 .toList();
     }
 

@@ -61,10 +61,38 @@ class BenchTest {
     }
 
     @Test
+    void oneRealNodeKeepsEveryPromiseAmongPlayedOnes(@TempDir Path folder) throws IOException {
+        Path json = folder.resolve("report.json");
+        StringWriter output = new StringWriter();
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(
+                        "../workloads/peak.json",
+                        "--nodes=10",
+                        "--real-nodes=1",
+                        "--wan",
+                        "--member-factor=0.001",
+                        "--rate-factor=0.005",
+                        "--time-factor=0.02",
+                        "--state-gb=0.001",
+                        "--node-heap-mb=256",
+                        "--dir=" + folder,
+                        "--json=" + json);
+
+        assertThat(exitCode).as(output.toString()).isZero();
+        JsonNode report = JsonMapper.shared().readTree(Files.readString(json));
+        assertThat(report.get("receipted").asLong())
+                .isPositive()
+                .isEqualTo(report.get("offered").asLong());
+        assertThat(report.at("/options/played").asString()).contains("all but node 0");
+    }
+
+    @Test
     void whatIsNotSupportedIsRefusedBeforeAnythingStarts() {
         BenchCommand command = CommandLine.populateCommand(
-                new BenchCommand(), "../workloads/peak.json", "--nodes=4", "--member-factor=0.001", "--real-nodes=1");
-        assertThatThrownBy(command::call).hasMessageContaining("--real-nodes is not supported");
+                new BenchCommand(), "../workloads/peak.json", "--nodes=4", "--member-factor=0.001", "--real-nodes=2");
+        assertThatThrownBy(command::call).hasMessageContaining("--real-nodes can only be 1");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package coop.tidewater.node.core;
 
+import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
@@ -12,6 +13,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,19 @@ public final class Sketch implements Message {
         return Event.fingerprintOf(list).equals(fingerprint)
                 ? new Event(ref, signed.header(), signed.signature(), List.copyOf(list), payload)
                 : null;
+    }
+
+    /** The event, if the first that the graph holds in each parent's slot is the one that its creator signed. */
+    public Optional<Event> completedFrom(Hashgraph graph) {
+        var parents = new EventRef[parentSlots.length];
+        for (int i = 0; i < parents.length; i++) {
+            Event parent = graph.first(parentSlots[i]);
+            if (parent == null) {
+                return Optional.empty();
+            }
+            parents[i] = parent.ref();
+        }
+        return Optional.ofNullable(complete(parents));
     }
 
     private static boolean isSame(List<EventRef> these, EventRef[] those) {

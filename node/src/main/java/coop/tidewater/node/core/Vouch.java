@@ -6,6 +6,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Comparator;
@@ -21,6 +22,9 @@ import java.util.List;
 public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> known) implements Message {
     static final int MAX_EVENTS = 4096;
 
+    /** One spare voucher for this many seats, since a few are always behind a lost packet. */
+    private static final int SEATS_PER_SPARE = 30;
+
     /** A slot usually takes one byte: the step from the creator before, and a low index. */
     private static final int SMALL_INDEXES = 7;
 
@@ -31,6 +35,11 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
                 .sorted(Comparator.comparingLong(EventRef::packedSlot))
                 .toList();
         return new Vouch(epoch, Event.slotsOf(sorted), Event.fingerprintOf(sorted), sorted);
+    }
+
+    /** How many nodes check each event, its creator included: one more than can be lying, and some spares. */
+    public static int vouchersWanted(Roster roster) {
+        return roster.tolerated() + 1 + roster.size() / SEATS_PER_SPARE;
     }
 
     boolean isFor(List<EventRef> events) {

@@ -26,9 +26,6 @@ final class Vouching {
     /** A node that had to step in stays for this long, so that liars cannot make it start and stop at will. */
     private static final int DUTY_MILLIS = 3_000;
 
-    /** One spare voucher for this many seats, since a few are always behind a lost packet. */
-    private static final int SEATS_PER_SPARE = 30;
-
     /** A vouch for events that have not all arrived is kept this long. */
     private static final int MAX_WAIT_MILLIS = 1_000;
 
@@ -203,7 +200,7 @@ final class Vouching {
                 ? vouchers.get(creator, self).cardinality()
                 : vouchers.cardinality()
                         - vouchers.get(Math.max(0, self), creator).cardinality();
-        if (!isShared || creator == self || before <= roster.tolerated() + roster.size() / SEATS_PER_SPARE) {
+        if (!isShared || creator == self || before < Vouch.vouchersWanted(roster)) {
             relieved.clear(creator);
             neededMillis[creator] = context.nowMillis();
         } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {

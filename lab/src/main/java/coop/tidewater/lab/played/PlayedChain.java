@@ -1,0 +1,80 @@
+package coop.tidewater.lab.played;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Receipts;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The one ledger that all played nodes share. Each of them signs every block, and sends its share to the real node. */
+final class PlayedChain {
+    /** The shared graph hears of every event at once. A real node learns the same about one journey later. */
+    private static final int MEAN_JOURNEY_MILLIS = 45;
+
+    private final Ledger ledger;
+    private final Hash network;
+    private final Roster roster;
+    private final List<PlayedNode> nodes;
+    private final int journeyMillis;
+    private final Worker applier;
+    private final Worker signer;
+    private final Consumer<Receipts> certified;
+
+    PlayedChain(
+            Ledger ledger,
+            List<PlayedNode> nodes,
+            boolean wide,
+            Worker applier,
+            Worker signer,
+            Consumer<Receipts> certified) {
+        this.ledger = ledger;
+        this.network = ledger.genesis().hash();
+        this.roster = ledger.roster();
+        this.nodes = nodes;
+        this.journeyMillis = wide ? MEAN_JOURNEY_MILLIS : 0;
+        this.applier = applier;
+        this.signer = signer;
+        this.certified = certified;
+    }
+
+    /** Every action was checked once, by the door that it came in at. */
+    void ordered(OrderedRound round) {
+        applier.execute(() -> {
+            List<CheckedEvent> events = round.events().stream()
+                    .map(event -> CheckedEvent.of(event, network, roster, _ -> true))
+                    .toList();
+            BlockHeader header = ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+                    .orElseThrow()
+                    .header();
+            signer.after(journeyMillis, () -> sign(header));
+        });
+    }
+
+    private void sign(BlockHeader header) {
+        Hash hash = header.hash(network);
+        long certifiedHeight = ledger.certified().header().height();
+        List<BlsSignature> shares = nodes.parallelStream()
+                .map(node -> {
+                    BlsSignature share = node.keys.blockKey().sign(hash);
+                    node.send(new Message.Share(header.height(), certifiedHeight, share));
+                    return share;
+                })
+                .toList();
+        var signers = new BitSet();
+        nodes.subList(0, roster.supermajority()).forEach(node -> signers.set(node.id));
+        var certificate = new Certificate(
+                signers,
+                Bls.aggregate(shares.subList(0, roster.supermajority())).orElseThrow());
+        applier.after(journeyMillis, () -> certified.accept(ledger.certify(new CertifiedHeader(header, certificate))));
+    }
+}

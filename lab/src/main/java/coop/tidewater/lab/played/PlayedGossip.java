@@ -1,0 +1,104 @@
+package coop.tidewater.lab.played;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the played nodes say to the real one, and how they share out their clients' actions. For the graph's thread. */
+final class PlayedGossip {
+    private static final int PARCEL_ITEMS = 4;
+    /** The real node declines at once or never, so only the newest parcels need to be remembered. */
+    private static final int REMEMBERED_PARCELS = 1024;
+
+    private final List<PlayedNode> nodes;
+    private final PlayedGraph graph;
+    private final Ledger ledger;
+    private final SplittableRandom random;
+    private final Map<Long, Message.Parcel> offered = new HashMap<>();
+    private final AtomicLong blocksServed = new AtomicLong();
+    private long parcelNumber;
+
+    PlayedGossip(List<PlayedNode> nodes, PlayedGraph graph, Ledger ledger, SplittableRandom random) {
+        this.nodes = nodes;
+        this.graph = graph;
+        this.ledger = ledger;
+        this.random = random;
+    }
+
+    /** Any thread may ask. */
+    long blocksServed() {
+        return blocksServed.get();
+    }
+
+    /** Handing on evens out a real network's load, so here it is even from the start. The real node is offered its part. */
+    void spread(List<Item> actions) {
+        for (int from = 0; from < actions.size(); from += PARCEL_ITEMS) {
+            List<Item> items = actions.subList(from, Math.min(actions.size(), from + PARCEL_ITEMS));
+            if (random.nextInt(nodes.size() + 1) == 0) {
+                var parcel = new Message.Parcel(++parcelNumber, List.copyOf(items));
+                offered.put(parcel.number(), parcel);
+                offered.remove(parcel.number() - REMEMBERED_PARCELS);
+                anyNode().send(parcel);
+            } else {
+                PlayedNode one = anyNode();
+                PlayedNode other = anyNode();
+                items.forEach((one.itemsWaiting() <= other.itemsWaiting() ? one : other)::carry);
+            }
+        }
+    }
+
+    void receive(PlayedNode node, Message message) {
+        switch (message) {
+            case Sketch sketch -> graph.receive(node, sketch);
+            case Message.Parcel parcel -> parcel.items().forEach(node::carry);
+            case Message.Declined(long number) -> {
+                Message.Parcel parcel = offered.remove(number);
+                if (parcel != null) {
+                    parcel.items().forEach(node::carry);
+                }
+            }
+            case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));
+            case Message.Status status -> node.send(new Message.Echo(status.sentMillis()));
+            case Message.Fetch fetch -> serve(node, fetch);
+            default -> {}
+        }
+    }
+
+    void sendAnyStatus() {
+        sendStatus(anyNode());
+    }
+
+    void sendStatus(PlayedNode node) {
+        node.send(new Message.Status(
+                ledger.roster().epoch(),
+                ledger.certified().header().height(),
+                graph.highestRound(),
+                graph.tipsAt(node),
+                graph.tipOf(PlayedNodes.REAL_NODE).map(Event::signedHeader),
+                0));
+    }
+
+    private void serve(PlayedNode node, Message.Fetch fetch) {
+        List<Block> blocks = ledger.blocks(fetch.fromHeight(), Message.Blocks.TARGET_BYTES).stream()
+                .limit(Message.Blocks.MAX_BLOCKS)
+                .map(block -> block.header().height() < fetch.bodiesFromHeight()
+                        ? new Block(block.certified(), new byte[0])
+                        : block)
+                .toList();
+        blocksServed.addAndGet(
+                blocks.stream().filter(block -> block.body().length > 0).count());
+        node.send(new Message.Blocks(blocks));
+    }
+
+    private PlayedNode anyNode() {
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+}

@@ -1,0 +1,165 @@
+package coop.tidewater.lab.played;
+
+import coop.tidewater.hashgraph.Admission;
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.wan.Sites;
+import coop.tidewater.node.core.Limits;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Vouch;
+import coop.tidewater.node.core.Want;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The one graph that all played nodes share. A played node names only events that would have reached its site by now, so
+ * the graph has the shape, and its rounds the pace, of a real network's. For one thread.
+ */
+final class PlayedGraph {
+    private static final int RECENT_EVENTS_PER_CREATOR = 16;
+    /** What uploading an event to every peer adds to its journey, on average. */
+    private static final int UPLOAD_MILLIS = 10;
+
+    private record Made(Event event, long madeMillis) {}
+
+    private final Hash network;
+    private final Roster roster;
+    private final boolean wide;
+    private final Consumer<OrderedRound> ordered;
+    private final Hashgraph graph;
+    /** By creator, the newest first. */
+    private final List<Deque<Made>> recent;
+
+    PlayedGraph(Hash network, Roster roster, boolean wide, Consumer<OrderedRound> ordered) {
+        this.network = network;
+        this.roster = roster;
+        this.wide = wide;
+        this.ordered = ordered;
+        graph = new Hashgraph(roster.size(), Rules.STANDARD);
+        recent = Stream.<Deque<Made>>generate(ArrayDeque::new)
+                .limit(roster.size())
+                .toList();
+    }
+
+    /** Makes the node's next event, and sends it to the real node with a vouch for what was its duty to check. */
+    void author(PlayedNode node) {
+        var parents = new ArrayList<EventRef>();
+        var checked = new ArrayList<EventRef>();
+        Optional<EventRef> selfParent = tipOf(node.id).map(Event::ref);
+        selfParent.ifPresent(parents::add);
+        long nowMillis = nowMillis();
+        for (int creator = 0; creator < roster.size(); creator++) {
+            if (creator != node.id) {
+                hearNews(node, creator, nowMillis, parents, checked);
+            }
+        }
+        long round = graph.draft(node.id, parents).round();
+        int index = selfParent
+                .filter(own -> own.round() == round)
+                .map(own -> own.index() + 1)
+                .orElse(0);
+        Payload payload = node.unload(index < Limits.FREE_EVENTS_PER_ROUND ? Limits.maxPayloadBytes(roster.size()) : 0);
+        Event event = Event.create(
+                network,
+                roster.epoch(),
+                new Slot(node.id, round, index),
+                parents,
+                System.currentTimeMillis(),
+                payload,
+                hash -> node.keys.nodeKey().sign(hash.bytes()));
+        if (checked.isEmpty()) {
+            node.send(Sketch.bare(event));
+        } else {
+            node.send(Sketch.bare(event), Vouch.of(roster.epoch(), checked));
+        }
+        add(event, nowMillis);
+    }
+
+    private void hearNews(
+            PlayedNode node, int creator, long nowMillis, List<EventRef> parents, List<EventRef> checked) {
+        long arrivedIfMadeByMillis = nowMillis - journeyMillis(creator, node.id);
+        long namedSlot = node.namedSlots[creator];
+        boolean isOnDuty = Math.floorMod(node.id - creator, roster.size()) < Vouch.vouchersWanted(roster);
+        for (Made made : recent.get(creator)) {
+            EventRef ref = made.event().ref();
+            if (ref.packedSlot() <= namedSlot || ref.round() < graph.highestRound() - Rules.STANDARD.depth() / 2) {
+                return;
+            }
+            if (made.madeMillis() <= arrivedIfMadeByMillis) {
+                if (ref.packedSlot() > node.namedSlots[creator]) {
+                    node.namedSlots[creator] = ref.packedSlot();
+                    parents.add(ref);
+                }
+                if (isOnDuty && !made.event().payload().isEmpty()) {
+                    checked.add(ref);
+                }
+            }
+        }
+    }
+
+    /** Every played node is sent each of the real node's events, and the first to get it enters it for all. */
+    void receive(PlayedNode node, Sketch sketch) {
+        if (sketch.ref().round() >= graph.floor() && graph.find(sketch.ref()) == null) {
+            sketch.completedFrom(graph)
+                    .ifPresent(event -> add(event, nowMillis() - journeyMillis(PlayedNodes.REAL_NODE, node.id)));
+        }
+    }
+
+    void serve(PlayedNode node, Want want) {
+        Event event = Slot.creatorOf(want.packedSlot()) < roster.size() ? graph.first(want.packedSlot()) : null;
+        if (event != null && want.kind() != Want.Kind.OTHER_THAN) {
+            node.send(want.kind() == Want.Kind.EXACTLY ? Sketch.whole(event) : Sketch.bare(event));
+        }
+    }
+
+    void certifiedThrough(long round) {
+        graph.certifiedThrough(round);
+    }
+
+    long highestRound() {
+        return graph.highestRound();
+    }
+
+    Optional<Event> tipOf(int creator) {
+        return Optional.ofNullable(recent.get(creator).peekFirst()).map(Made::event);
+    }
+
+    /** The newest slots that have reached this node. */
+    long[] tipsAt(PlayedNode node) {
+        return Arrays.stream(node.namedSlots).filter(slot -> slot >= 0).toArray();
+    }
+
+    private void add(Event event, long madeMillis) {
+        if (graph.add(event) != Admission.ADDED) {
+            throw new IllegalStateException("the played nodes cannot admit " + event);
+        }
+        Deque<Made> chain = recent.get(event.creator());
+        chain.addFirst(new Made(event, madeMillis));
+        if (chain.size() > RECENT_EVENTS_PER_CREATOR) {
+            chain.removeLast();
+        }
+        graph.takeOrdered().forEach(ordered);
+    }
+
+    private long journeyMillis(int from, int to) {
+        return wide ? UPLOAD_MILLIS + Sites.roundTripMillis(from, to) / 2 : 0;
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,57 @@
+package coop.tidewater.lab.played;
+
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.net.Mesh;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Queue;
+
+/** The little that a played node has to itself: its keys, its link to the real node, and what it is to carry. */
+final class PlayedNode {
+    private static final int[] TO_THE_REAL_NODE = {PlayedNodes.REAL_NODE};
+
+    final int id;
+    final NodeKeys keys;
+    final Mesh link;
+    /** For each creator, the newest slot that this node's events have named. */
+    final long[] namedSlots;
+
+    private final Queue<Item> cargo = new ArrayDeque<>();
+
+    PlayedNode(int id, NodeKeys keys, Mesh link, int rosterSize) {
+        this.id = id;
+        this.keys = keys;
+        this.link = link;
+        this.namedSlots = new long[rosterSize];
+        Arrays.fill(namedSlots, -1);
+    }
+
+    /** Any thread may call this. The messages go out in one write. */
+    void send(Message... messages) {
+        for (Message message : messages) {
+            link.send(TO_THE_REAL_NODE, message);
+        }
+        link.flush();
+    }
+
+    void carry(Item item) {
+        cargo.add(item);
+    }
+
+    int itemsWaiting() {
+        return cargo.size();
+    }
+
+    Payload unload(int maxBytes) {
+        var items = new ArrayList<Item>();
+        for (int bytes = 0; !cargo.isEmpty() && bytes + cargo.element().encodedBytes() <= maxBytes; ) {
+            bytes += cargo.element().encodedBytes();
+            items.add(cargo.remove());
+        }
+        return Payload.of(items);
+    }
+}
