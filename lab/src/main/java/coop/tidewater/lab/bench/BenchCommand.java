@@ -1,11 +1,11 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.load.Performance;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.protocol.Genesis;
@@ -51,7 +51,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--node-cores", paramLabel = "C", description = "Pins each node to C cores of its own.")
     private @Nullable Integer nodeCores;
 
-    @Option(names = "--real-nodes", paramLabel = "1", description = "Only node 0 is a process; the runner plays the others.")
+    @Option(
+            names = "--real-nodes",
+            paramLabel = "1",
+            description = "Only node 0 is a process; the runner plays the others.")
     private @Nullable Integer realNodes;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run's temporary folder goes.")
@@ -68,7 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
         requireSupported(plan);
         output.requireWritable();
         int processes = realNodes == null ? plan.nodes() : realNodes;
-Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
+        Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
         try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
@@ -88,11 +91,11 @@ Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(process
             }
             options.put("wan", wide);
             options.put("node_cores", nodeCores);
-options.put("real_nodes", processes);
-network.played().ifPresent(played -> {
-options.put("played", PlayedNodes.DESCRIPTION);
-options.put("blocks_that_the_real_node_fetched", played.blocksServed());
-});
+            options.put("real_nodes", processes);
+            network.played().ifPresent(played -> {
+                options.put("played", PlayedNodes.DESCRIPTION);
+                options.put("blocks_that_the_real_node_fetched", played.blocksServed());
+            });
             options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, processes));
             options.put("node_settings", nodeOptions.settings());
             options.put(
@@ -132,10 +135,11 @@ options.put("blocks_that_the_real_node_fetched", played.blocksServed());
 
     private void requireSupported(Plan plan) {
         if (realNodes != null && (realNodes != 1 || plan.nodes() < PlayedNodes.MIN_ROSTER_SIZE)) {
-throw new WorkloadException("--real-nodes can only be 1, of at least " + PlayedNodes.MIN_ROSTER_SIZE + " nodes");
-}
-if (realNodes != null && !plan.workload().faults().isEmpty()) {
-throw new WorkloadException("--real-nodes 1 takes no workload with faults: played nodes suffer none");
+            throw new WorkloadException(
+                    "--real-nodes can only be 1, of at least " + PlayedNodes.MIN_ROSTER_SIZE + " nodes");
+        }
+        if (realNodes != null && !plan.workload().faults().isEmpty()) {
+            throw new WorkloadException("--real-nodes 1 takes no workload with faults: played nodes suffer none");
         }
     }
 

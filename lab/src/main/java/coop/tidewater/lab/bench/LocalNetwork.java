@@ -1,14 +1,13 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.disk.VolatileDisk;
-import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.lab.played.PlayedNodes;
-import java.util.Optional;
 import coop.tidewater.lab.wan.Conditions;
 import coop.tidewater.lab.wan.Proxy;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
@@ -18,31 +17,35 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** A plan's nodes as processes on this machine. Only the links that the plan will disturb go through the proxy. */
 final class LocalNetwork implements AutoCloseable {
     /** One node's 299 links are as many as a whole network of this size has. */
- private static final int PROXIED_LIKE_NODES = 25;
+    private static final int PROXIED_LIKE_NODES = 25;
 
-private final Plan plan;
+    private final Plan plan;
     private final boolean wide;
- private final int realNodes;
+    private final int realNodes;
     private final Scratch scratch;
     private final Proxy proxy;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Thread onInterrupt = new Thread(this::stop, "stop nodes");
- private Optional<PlayedNodes> played = Optional.empty();
+    private Optional<PlayedNodes> played = Optional.empty();
 
     /** @param realNodes all of them, or 1 if the others are {@link PlayedNodes} */
- LocalNetwork(Plan plan, int realNodes, boolean wide, Path parentFolder) throws IOException {
+    LocalNetwork(Plan plan, int realNodes, boolean wide, Path parentFolder) throws IOException {
         this.plan = plan;
         this.wide = wide;
- this.realNodes = realNodes;
+        this.realNodes = realNodes;
         scratch = new Scratch(parentFolder);
-        proxy = new Proxy(realNodes < plan.nodes() ? PROXIED_LIKE_NODES : realNodes, Conditions.calm(wide), plan.workload().random("loss"));
+        proxy = new Proxy(
+                realNodes < plan.nodes() ? PROXIED_LIKE_NODES : realNodes,
+                Conditions.calm(wide),
+                plan.workload().random("loss"));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 
@@ -57,16 +60,16 @@ private final Plan plan;
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(folder.foundingState(), peerAddresses);
         List<NodeConfig> toPlay = new ArrayList<>();
-for (int node = 0; node < plan.nodes(); node++) {
+        for (int node = 0; node < plan.nodes(); node++) {
             Address api = ports.get(plan.nodes() + node);
             Map<String, String> settings = detours(node, peerAddresses);
             settings.putAll(options.settings());
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             if (node >= realNodes) {
- toPlay.add(NodeConfig.read(home.configFile()));
- continue;
- }
-             List<String> command = new ArrayList<>(cores.prefix(node));
+                toPlay.add(NodeConfig.read(home.configFile()));
+                continue;
+            }
+            List<String> command = new ArrayList<>(cores.prefix(node));
             command.addAll(options.command(home, options.heapMegabytes(plan, realNodes), cores.perNode()));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
             if (shim != null && suffers(node, Fault.PowerLoss.class)) {
@@ -77,20 +80,23 @@ for (int node = 0; node < plan.nodes(); node++) {
                     new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
         }
         if (!toPlay.isEmpty()) {
- var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);
- played = Optional.of(others);
- toPlay.forEach(config -> endpoints.add(Endpoint.played(others.doorOf(config.id()))));
- }
- return genesis;
+            var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);
+            played = Optional.of(others);
+            toPlay.forEach(config -> endpoints.add(Endpoint.played(others.doorOf(config.id()))));
+        }
+        return genesis;
     }
 
     void start() throws IOException {
         for (LocalNode node : nodes) {
-            node.start(); }
- played.ifPresent(PlayedNodes::start);
- }
+            node.start();
+        }
+        played.ifPresent(PlayedNodes::start);
+    }
 
- Optional<PlayedNodes> played() { return played; }
+    Optional<PlayedNodes> played() {
+        return played;
+    }
 
     List<Endpoint> endpoints() {
         return endpoints;
@@ -126,7 +132,7 @@ for (int node = 0; node < plan.nodes(); node++) {
 
     @Override
     public void close() {
- played.ifPresent(PlayedNodes::close);
+        played.ifPresent(PlayedNodes::close);
         stop();
         proxy.close();
         Runtime.getRuntime().removeShutdownHook(onInterrupt);

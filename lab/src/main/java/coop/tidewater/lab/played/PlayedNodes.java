@@ -111,8 +111,7 @@ public final class PlayedNodes implements AutoCloseable {
         boolean isNew = !linked.get(node.id);
         linked.set(node.id);
         if (isNew && linked.cardinality() == nodes.size()) {
-            int eventMillis = Pace.standard(roster.size())
-                    .eventMillis();
+            int eventMillis = Pace.standard(roster.size()).eventMillis();
             for (PlayedNode each : nodes) {
                 gossipThread.repeat(
                         (long) each.id * eventMillis / roster.size(), eventMillis, () -> graph.author(each));
