@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, with all their parents, and forks only if needed. */
 final class Intake {
-    /** An orphan that has waited this long is dropped. If it was sound after all, it will be pulled again. */
+    /**
+     * An orphan that has waited this long is dropped, unless another waits for it: a long walk back through missing
+     * parents must not lose its path. If it was sound after all, it will be pulled again.
+     */
     private static final int MAX_WAIT_MILLIS = 30_000;
 
     private static final int SWEEP_MILLIS = 1_000;
@@ -280,7 +283,9 @@ final class Intake {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
-            orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG && now - orphan.arrivedMillis > MAX_WAIT_MILLIS)
+            orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG
+                            && now - orphan.arrivedMillis > MAX_WAIT_MILLIS
+                            && !repair.isWanted(orphan.sketch.ref()))
                     .forEach(orphans::remove);
         }
         return repair.tick();
