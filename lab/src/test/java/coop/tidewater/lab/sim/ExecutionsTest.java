@@ -16,9 +16,16 @@ class ExecutionsTest {
     /** Afterwards no single event can advance the round, so events that only endorse more must be allowed. */
     @Test
     void case4AHalfAndHalfPartitionUsesUpTheFreeEventsAndHeals() {
+        // Whether one half is a round ahead depends on the moment of the cut, so several are tried.
+        for (int millis = 0; millis < 200; millis += 40) {
+            splitInHalfAndHeal(4 + millis / 1000.0);
+        }
+    }
+
+    private static void splitInHalfAndHeal(double cutSeconds) {
         var seconds = new ArrayList<Chronicle.Second>();
         Result result = new Script(6)
-                .during(4, 24, new Trouble.Partition(List.of(0, 1, 2), List.of(3, 4, 5), false))
+                .during(cutSeconds, 24, new Trouble.Partition(List.of(0, 1, 2), List.of(3, 4, 5), false))
                 .run(26, seconds::add);
 
         assertThat(result.violations()).isEmpty();
