@@ -67,7 +67,7 @@ final class PlayedGossip {
             }
             case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));
             case Message.Status status -> node.send(new Message.Echo(status.sentMillis()));
-            case Message.Fetch fetch -> serve(node, fetch);
+            case Message.Request request -> serve(node, request);
             default -> {}
         }
     }
@@ -86,16 +86,13 @@ final class PlayedGossip {
                 0));
     }
 
-    private void serve(PlayedNode node, Message.Fetch fetch) {
-        List<Block> blocks = ledger.blocks(fetch.fromHeight(), Message.Blocks.TARGET_BYTES).stream()
-                .limit(Message.Blocks.MAX_BLOCKS)
-                .map(block -> block.header().height() < fetch.bodiesFromHeight()
-                        ? new Block(block.certified(), new byte[0])
-                        : block)
-                .toList();
-        blocksServed.addAndGet(
-                blocks.stream().filter(block -> block.body().length > 0).count());
-        node.send(new Message.Blocks(blocks));
+    private void serve(PlayedNode node, Message.Request request) {
+        Message.Answer answer = request.answerFrom(ledger);
+        if (answer instanceof Message.Blocks(List<Block> blocks)) {
+            blocksServed.addAndGet(
+                    blocks.stream().filter(block -> block.body().length > 0).count());
+        }
+        node.send(answer);
     }
 
     private PlayedNode anyNode() {

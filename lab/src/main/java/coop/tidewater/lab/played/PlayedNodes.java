@@ -70,7 +70,8 @@ public final class PlayedNodes implements AutoCloseable {
         LINKS_LOG.setLevel(Level.WARNING);
         roster = genesis.roster();
         NodeConfig first = configs.getFirst();
-        ledger = Ledger.open(genesis, first.foundingState(), first.dataFolder().resolve("ledger"));
+        ledger = Ledger.open(
+                genesis, first.foundingState().orElseThrow(), first.dataFolder().resolve("ledger"));
         gossipThread = new Worker("played-gossip", onCrash);
         var applier = new Worker("played-applier", onCrash);
         var signer = new Worker("played-signer", onCrash);
@@ -93,7 +94,7 @@ public final class PlayedNodes implements AutoCloseable {
 
     /** They call the real node, and begin to make events once it has answered them all. */
     public void start() {
-        nodes.forEach(node -> node.link.start());
+        nodes.forEach(node -> node.link.startCalling());
     }
 
     /** Where this node's clients go. */

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -124,9 +125,14 @@ public final class Mesh implements AutoCloseable {
         this.dialer = new Dialer(calls, loop, nameLookups, config, this::seatToDial, this::complain);
     }
 
+    /** Enough for a node that nobody calls. */
+    public void startCalling() {
+        loop.submit(() -> adopt(roster)).syncUninterruptibly();
+    }
+
     /** Listens, and begins to call. */
     public void start() {
-        loop.submit(() -> adopt(roster)).syncUninterruptibly();
+        startCalling();
         ChannelFuture bound;
         try {
             bound = new ServerBootstrap()
@@ -296,6 +302,10 @@ public final class Mesh implements AutoCloseable {
             nextComplaintNanos = System.nanoTime() + SECONDS.toNanos(COMPLAINT_INTERVAL_SECONDS);
             LOG.log(WARNING, complaint);
         }
+    }
+
+    boolean isCreatorOf(Sketch sketch, int peer) {
+        return roster.creatorOf(peer) == sketch.ref().creator();
     }
 
     Listener listener() {
