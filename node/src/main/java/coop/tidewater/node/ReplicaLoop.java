@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ final class ReplicaLoop implements Mesh.Listener {
     private static final int MAX_INPUTS_PER_TICK = 64;
 
     private static final int PROGRESS_MILLIS = 20;
+    /** While inputs keep coming they are gathered for this long, since waking for each costs as much as handling it. */
+    private static final long GATHER_NANOS = 1_000_000;
 
     private final BlockingQueue<Consumer<Replica>> inputs = new LinkedBlockingQueue<>();
     private final Threads threads;
@@ -27,6 +30,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
     private long progressDueMillis;
+    private long lastTakenNanos = System.nanoTime();
 
     ReplicaLoop(Threads threads, Clock clock, Tap tap) {
         this.tap = tap;
@@ -67,7 +71,11 @@ final class ReplicaLoop implements Mesh.Listener {
     private void takeInputs(Replica replica, long dueMillis) {
         Consumer<Replica> input;
         try {
+            if (inputs.isEmpty()) {
+                LockSupport.parkNanos(lastTakenNanos + GATHER_NANOS - System.nanoTime());
+            }
             input = inputs.poll(Math.max(1, dueMillis - clock.nowMillis()), TimeUnit.MILLISECONDS);
+            lastTakenNanos = System.nanoTime();
         } catch (InterruptedException e) {
             throw new IllegalStateException("the replica was interrupted", e);
         }

@@ -97,9 +97,12 @@ final class Intake {
 
     private boolean isSigned(Sketch sketch) {
         EventRef ref = sketch.ref();
-        return context.notary()
-                .isEventSignedBy(
-                        roster.seat(ref.creator()), ref.hash(), sketch.signed().signature());
+        return sketch.isKnownToBeSignedBy(roster.seat(ref.creator()).nodeKey())
+                || context.notary()
+                        .isEventSignedBy(
+                                roster.seat(ref.creator()),
+                                ref.hash(),
+                                sketch.signed().signature());
     }
 
     /** Dropping is never final: as long as something depends on the event, it is pulled again. */

@@ -2,6 +2,7 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventHeader;
@@ -32,6 +33,9 @@ public final class Sketch implements Message {
     /** The event, where known. Simulated nodes share one sketch, and with it the work of completing it. */
     private final @Nullable Event event;
 
+    /** Set, if at all, before the sketch is handed to the replica's thread. */
+    private @Nullable PublicKey checkedKey;
+
     private Sketch(
             EventRef ref,
             SignedHeader signed,
@@ -61,6 +65,15 @@ public final class Sketch implements Message {
         long[] slots = Event.slotsOf(event.parents());
         Hash fingerprint = Event.fingerprintOf(event.parents());
         return new Sketch(event.ref(), event.signedHeader(), slots, fingerprint, event.payload(), isWhole, event);
+    }
+
+    /** Spares the replica's one thread the check that it would make of this signature, if this is the creator's key. */
+    public void checkAhead(PublicKey key) {
+        checkedKey = key.verifies(ref.hash().bytes(), signed.signature()) ? key : null;
+    }
+
+    boolean isKnownToBeSignedBy(PublicKey key) {
+        return key.equals(checkedKey);
     }
 
     public EventRef ref() {

@@ -1,6 +1,7 @@
 package coop.tidewater.node.net;
 
 import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
@@ -152,6 +153,10 @@ final class Link extends ByteToMessageDecoder {
 
     private void deliver(Message message, int weightBytes) {
         traffic.receivedMessages.increment();
+        if (message instanceof Sketch sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
+            // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
+            sketch.checkAhead(key);
+        }
         if (message instanceof Message.Answer && unansweredRequests > 0) {
             unansweredRequests--;
         }
