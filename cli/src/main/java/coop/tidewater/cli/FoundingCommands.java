@@ -140,7 +140,12 @@ final class FoundingCommands {
                             description = "Where to serve clients (default: ${DEFAULT-VALUE}).")
                     String api,
             @Option(names = "--founder", description = "The network has never run. Never say so after losing a disk.")
-                    boolean founder)
+                    boolean founder,
+            @Option(
+                            names = "--newcomer",
+                            description =
+                                    "Your node joins with keys that have never run. Never say so after losing a disk.")
+                    boolean newcomer)
             throws IOException {
         var folder = new NetworkFolder(founded);
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.genesisFile()));
@@ -150,8 +155,11 @@ final class FoundingCommands {
         Seat seat = readDescriptor(home.wallet().path().resolve(DESCRIPTOR)).seat();
         NodeFolder node = nodeIn(home.wallet());
         Address apiAddress = Address.parse(api);
-        if (founder) {
-            require(genesis.roster().seats().contains(seat), "your descriptor is not in that genesis");
+        boolean isInGenesis = genesis.roster().seats().stream()
+                .anyMatch(first -> first.nodeKey().equals(seat.nodeKey()));
+        require(!founder || genesis.roster().seats().contains(seat), "your descriptor is not in that genesis");
+        require(!newcomer || !isInGenesis, "your node's key is in the genesis, so it is no newcomer");
+        if (founder || newcomer) {
             DataFolder.found(node.data(), genesis.hash(), seat.id());
         }
         var listen = new Address("0.0.0.0", Address.parse(seat.address()).port());

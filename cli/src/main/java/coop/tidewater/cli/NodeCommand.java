@@ -1,6 +1,7 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.node.NodeProcess;
+import coop.tidewater.node.Tap;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,6 +20,6 @@ final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
-        NodeProcess.run(config, isRestored);
+        NodeProcess.run(config, isRestored, Tap.NONE);
     }
 }

@@ -18,7 +18,7 @@ public final class NodeProcess {
     public static void main(String[] arguments) {
         endWithParent();
         try {
-            run(Path.of(arguments[0]), false);
+            run(Path.of(arguments[0]), false, Tap.NONE);
         } catch (SetupException e) {
             System.err.println("error: " + e.getMessage());
             System.exit(1);
@@ -38,12 +38,13 @@ public final class NodeProcess {
      * Runs until the process is ended, in whatever way: being killed is the normal way to stop. A node that has halted
      * and cannot mend itself stays up, to say why, and so that no supervisor restarts it before a person has looked.
      */
-    public static void run(Path configFile, boolean isRestored) {
+    public static void run(Path configFile, boolean isRestored, Tap tap) {
         if (System.getProperty("java.util.logging.config.file") == null) {
             System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
         }
         NodeConfig config = NodeConfig.read(configFile);
-        var supervisor = new Supervisor(config, isRestored, config.dataFolder().toFile()::getUsableSpace);
+        var supervisor =
+                new Supervisor(config, isRestored, tap, config.dataFolder().toFile()::getUsableSpace);
         while (true) {
             LockSupport.parkNanos(TEND_INTERVAL.toNanos());
             supervisor.tend();

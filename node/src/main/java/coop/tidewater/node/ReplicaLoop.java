@@ -91,7 +91,8 @@ final class ReplicaLoop implements Mesh.Listener {
             Progress now = replica.progress();
             progress = now;
             // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
-            if (now.isCurrent() || now.networkHeight() >= 0) {
+            // One that has lost its seat too will never get them back, and its reads would only grow older.
+            if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {
                 phase = now.isCurrent() ? Phase.SERVING : Phase.CATCHING_UP;
             }
         }

@@ -30,6 +30,7 @@ final class Supervisor implements AutoCloseable {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
     private final NodeConfig config;
+    private final Tap tap;
     private final LongSupplier freeBytes;
     private Node node;
     private boolean awaitsRoom;
@@ -38,7 +39,8 @@ final class Supervisor implements AutoCloseable {
     private String reported = "";
     private long reportedNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
 
-    Supervisor(NodeConfig config, boolean isRestored, LongSupplier freeBytes) {
+    Supervisor(NodeConfig config, boolean isRestored, Tap tap, LongSupplier freeBytes) {
+        this.tap = tap;
         this.config = config;
         this.freeBytes = freeBytes;
         this.node = start(isRestored);
@@ -91,13 +93,13 @@ final class Supervisor implements AutoCloseable {
 
     private Node start(boolean isRestored) {
         try {
-            return Node.start(config, isRestored);
+            return Node.start(config, isRestored, tap);
         } catch (SetupException e) {
             if (!isDamage(e.getCause())) {
                 throw e;
             }
             apply(data -> e.getMessage() + "; the ledger is kept in " + data.setLedgerAside());
-            return Node.start(config, isRestored);
+            return Node.start(config, isRestored, tap);
         }
     }
 

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.Node;
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
 import coop.tidewater.node.api.Host;
@@ -41,7 +40,7 @@ public final class LyingNode implements Tap, Insider {
     private volatile Middleman middleman = Middleman.NONE;
     private volatile Optional<Order> obeyed = Optional.empty();
     private final FalseClock clock = new FalseClock();
-    private @Nullable Parts parts;
+    private volatile @Nullable Parts parts;
     private @Nullable Roster roster;
     private boolean hasLied;
     private long withheldMark;
@@ -63,11 +62,18 @@ public final class LyingNode implements Tap, Insider {
         NodeConfig config = NodeConfig.read(configFile);
         var liar = new LyingNode(config);
         NodeProcess.endWithParent();
-        Node.start(config, false, liar);
+        Thread.ofPlatform()
+                .name("node")
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> {
+                    System.err.println("error: " + failure.getMessage());
+                    System.exit(1);
+                })
+                .start(() -> NodeProcess.run(configFile, false, liar));
         while (true) {
             liar.clock.follow(folder);
             Optional<Order> order = Order.of(folder);
-            if (!order.equals(liar.obeyed)) {
+            if (liar.parts != null && !order.equals(liar.obeyed)) {
                 liar.obey(order);
             }
             Thread.sleep(POLL_MILLIS);

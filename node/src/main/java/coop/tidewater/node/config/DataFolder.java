@@ -37,7 +37,7 @@ public final class DataFolder implements Closeable {
     }
 
     /**
-     * Says that the folder is empty because its network is new. Any other empty folder may have belonged to a node that
+     * Says that the folder is empty because its network, or its key, is new. Any other empty folder may have belonged to a node that
      * signed something, and so must wait for a running network.
      */
     public static void found(Path folder, Hash network, int id) throws IOException {

@@ -19,5 +19,6 @@ public record Progress(
         int eventsHeld,
         int eventsWaiting,
         long outboxBytes,
+        boolean isSeated,
         boolean isCurrent,
         Optional<String> waitingFor) {}

@@ -225,7 +225,7 @@ public final class Replica {
         Optional<String> amounts = pieces.progress().map(": "::concat);
         Optional<String> waitingFor = leap.waitingFor()
                 .map(snapshot -> snapshot + amounts.orElse(""))
-                .or(catchUp::waitingFor)
+                .or(() -> epoch.isSeated() ? catchUp.waitingFor() : Optional.empty())
                 .or(epoch::waitingFor)
                 .or(() -> amounts.map("older posts"::concat));
         return new Progress(
@@ -238,6 +238,7 @@ public final class Replica {
                 epoch.graph().size(),
                 epoch.eventsWaiting(),
                 outbox.sizeBytes(),
+                epoch.isSeated(),
                 catchUp.isCurrent(),
                 waitingFor);
     }

@@ -1,0 +1,197 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.Node;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every change of docs/FOUNDING.md, by the operators' own commands, on a running network of whole nodes. */
+@Timeout(600)
+class OperatorsTest {
+    private static final int SPARE_ADDRESS = 6;
+
+    @TempDir
+    Path folder;
+
+    private final Ports ports = freePorts();
+    private final Map<Integer, Node> running = new HashMap<>();
+    private String network = "";
+    private int proposals;
+
+    private record Result(int exitCode, String output) {}
+
+    @AfterEach
+    void stopAll() {
+        running.values().forEach(Node::close);
+    }
+
+    @Test
+    void aMemberWhoKnowsOnlyTheGenesisHashFollowsEveryChange() throws Exception {
+        found();
+        succeeds("coop0", "key new steward");
+        succeeds("coop0", "roster appoint-steward steward --as operator --timeout 120");
+        enact("issue steward 1000", 0, 1, 2);
+        succeeds("coop0", "key new bob");
+        succeeds("coop0", "enrol bob --as steward");
+        succeeds("coop0", "pay bob 25 --as steward --receipt @old");
+        assertThat(run("coop0", "roster remove 3 --as operator").output()).contains("NOT done");
+
+        admitTwoBeforeEitherRuns();
+        changeKeyAndAddress();
+        removeTwoFounders();
+
+        // With one of the four stopped, all the others must sign: the newcomers, and the new key or the new address.
+        stop(3);
+        succeeds("coop0", "pay bob 1 --as steward --timeout 120 --node " + api(4));
+        start(3);
+        stop(2);
+        succeeds("coop0", "pay bob 2 --as steward --timeout 120 --receipt @new --node " + api(5));
+
+        assertThat(succeeds("stranger", "verify @old --network " + network)).contains("pays 25 credits", "of 4 nodes");
+        assertThat(succeeds("stranger", "verify @new --network " + network)).contains("pays 2 credits");
+        succeeds("stranger", "connect " + network + " " + api(5));
+        assertThat(succeeds("stranger", "roster show")).contains("Epoch 6 has 4 nodes", "1,000 credits");
+    }
+
+    private void found() {
+        for (int id = 0; id < 4; id++) {
+            describe(id, id);
+        }
+        String said = succeeds(
+                "coop0",
+                "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out @founded"
+                        + " @coop0/descriptor @coop1/descriptor @coop2/descriptor @coop3/descriptor");
+        network = Pattern.compile("\\p{XDigit}{64}")
+                .matcher(said)
+                .results()
+                .toList()
+                .getLast()
+                .group();
+        for (int id = 0; id < 4; id++) {
+            configure(id, " --founder");
+            start(id);
+        }
+    }
+
+    /** Four nodes of six cannot move, so the newcomers cannot wait for the others to move without them. */
+    private void admitTwoBeforeEitherRuns() {
+        describe(4, 4);
+        describe(5, 5);
+        enact("admit @coop4/descriptor", 0, 1, 2);
+        enact("admit @coop5/descriptor", 0, 1, 2, 3);
+        for (int id : List.of(4, 5)) {
+            configure(id, " --newcomer");
+            start(id);
+        }
+    }
+
+    /** One node takes up its change after it is enacted, and the other before. */
+    private void changeKeyAndAddress() throws IOException {
+        Files.delete(nodeOf(2).keyFile());
+        describe(2, 2);
+        enact("replace @coop2/descriptor", 0, 1, 2, 3, 4);
+        stop(2);
+        start(2);
+
+        stop(3);
+        describe(3, SPARE_ADDRESS);
+        configure(3, "");
+        start(3);
+        enact("replace @coop3/descriptor", 5, 4, 3, 2, 1);
+    }
+
+    private void removeTwoFounders() throws InterruptedException {
+        enact("remove 0", 1, 2, 3, 4, 5);
+        enact("remove 1", 2, 3, 4, 5);
+        assertThat(run("coop1", "roster remove 2 --as operator").exitCode()).isOne();
+        // It can learn nothing more, so it must not go on giving ever older reads.
+        while (running.get(0).status().isServing()) {
+            Thread.sleep(100);
+        }
+        assertThat(running.get(0).status().reason()).contains("a seat in the roster");
+        stop(0);
+        stop(1);
+    }
+
+    private void enact(String change, int proposer, int... approvers) {
+        String asOperator = " --as operator --timeout 120";
+        succeeds("coop" + proposer, "roster " + change + asOperator);
+        for (int approver : approvers) {
+            succeeds("coop" + approver, "roster approve " + proposals + asOperator);
+        }
+        succeeds("coop" + proposer, "roster enact " + proposals++ + asOperator);
+    }
+
+    private void describe(int id, int address) {
+        succeeds(
+                "coop" + id,
+                "coop init --id " + id + " --address " + ports.peers().get(address));
+    }
+
+    private void configure(int id, String flag) {
+        succeeds("coop" + id, "coop configure @founded --network " + network + " --api " + api(id) + flag);
+        String everyNode =
+                ports.api().stream().limit(SPARE_ADDRESS).map(Address::toString).collect(Collectors.joining(" "));
+        succeeds("coop" + id, "connect " + network + " " + everyNode);
+    }
+
+    private void start(int id) {
+        running.put(id, Node.start(NodeConfig.read(nodeOf(id).configFile()), false));
+    }
+
+    private void stop(int id) {
+        running.remove(id).close();
+    }
+
+    private NodeFolder nodeOf(int id) {
+        return new NodeFolder(folder.resolve("coop" + id).resolve("node"));
+    }
+
+    private Address api(int id) {
+        return ports.api().get(id);
+    }
+
+    private String succeeds(String wallet, String line) {
+        Result result = run(wallet, line);
+        assertThat(result.exitCode()).as("%s: %s", line, result.output()).isZero();
+        return result.output();
+    }
+
+    private Result run(String wallet, String line) {
+        var output = new StringWriter();
+        var arguments = new ArrayList<>(List.of(line.replace("@", folder + "/").split(" ")));
+        arguments.add("--dir=" + folder.resolve(wallet));
+        var writer = new PrintWriter(output, true);
+        int exitCode = Commons.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        return new Result(exitCode, output.toString());
+    }
+
+    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. */
+    private static Ports freePorts() {
+        while (true) {
+            try {
+                return Ports.claim(ThreadLocalRandom.current().nextInt(20_000, 30_000), SPARE_ADDRESS + 1);
+            } catch (CommandException taken) {
+                // Try others.
+            }
+        }
+    }
+}
