@@ -15,6 +15,12 @@ final class Uplink {
     /** A link may be weaker than it was said to be. That shows as own events being ordered late. */
     private static final double CUT_WHEN_LATE = 0.8;
 
+    /**
+     * If the network cannot move without this node its events are never late, only slow. Then the sign is that the last
+     * few statuses, each to another peer, are all unanswered after this long.
+     */
+    private static final int CLOGGED_MILLIS = 500;
+
     private static final double GAIN_WHEN_ON_TIME = 0.02;
     private static final double MIN_HEALTH = 0.02;
 
@@ -27,6 +33,7 @@ final class Uplink {
     private long linkBytesPerSecond;
     private int eventMillis;
     private double health = 1;
+    private long echoedMillis;
 
     Uplink(Context context) {
         this.context = context;
@@ -41,8 +48,14 @@ final class Uplink {
         return eventMillis;
     }
 
+    /** A status that was sent at this time has been answered, so all that was queued before it has left. */
+    void sawEcho(long sentMillis) {
+        echoedMillis = Math.max(echoedMillis, Math.min(sentMillis, context.nowMillis()));
+    }
+
     void sawOwnEvents(boolean areLate) {
-        health = Math.clamp(areLate ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
+        boolean isClogged = context.nowMillis() - echoedMillis > CLOGGED_MILLIS;
+        health = Math.clamp(areLate || isClogged ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
     }
 
     /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
