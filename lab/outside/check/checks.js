@@ -1,0 +1,153 @@
+// One generator for each row of docs/PROMISES.md. It yields whatever in a History breaks that promise.
+import { isDeepStrictEqual } from 'node:util';
+import { isSignedBy } from '../protocol/actions.js';
+import { supermajority } from '../protocol/trust.js';
+import { Model } from './model.js';
+
+const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'overloaded', 'not-ready', 'not-sent'];
+const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
+
+export const checks = {
+  *'P1 a receipt is kept'(history) {
+    const isBrokenOff = history.all('last').length === 0;
+    for (const receipt of history.all('receipt')) {
+      const { position, verdict, created } = history.placeOf.get(receipt.id) ?? {};
+      if (isBrokenOff && receipt.position > history.order.length) continue;
+      if (position !== receipt.position || verdict !== receipt.verdict || created !== receipt.created) yield { receipt, finalPosition: position };
+    }
+  },
+
+  *'P2 one order'(history) {
+    const byHeight = new Map();
+    for (const header of history.all('header')) {
+      if (byHeight.has(header.height)) yield { header, rival: byHeight.get(header.height) };
+      byHeight.set(header.height, header);
+    }
+    for (const header of byHeight.values()) {
+      const before = byHeight.get(header.height - 1);
+      if (before && !follows(header, before)) yield { header, doesNotFollow: before };
+    }
+    if (!history.isWhole) yield `the final order cannot be traced below height ${history.chain[0]?.height}`;
+  },
+
+  *'P2 one state hash'(history) {
+    const first = new Map();
+    for (const answer of history.honest('stateHash')) {
+      if (!first.has(answer.position)) first.set(answer.position, answer);
+      if (first.get(answer.position).hash !== answer.hash) yield { answer, rival: first.get(answer.position) };
+    }
+  },
+
+  *'P2 outcomes follow the rules'(history) {
+    for (const { placed, wrongOutcome } of replay(history, new Model())) if (wrongOutcome) yield { position: placed.position, wrongOutcome };
+  },
+
+  *'P3 at most once'(history) {
+    const positions = new Map();
+    for (const { action, position } of history.order) {
+      const number = `number ${action.number} of account ${action.signer}`;
+      if (positions.has(number)) yield { number, positions: [positions.get(number), position] };
+      positions.set(number, position);
+    }
+  },
+
+  *'P3 only what its owner signed'(history) {
+    const network = history.all('network')[0].id;
+    for (const { placed, key } of replay(history, new Model())) {
+      const { id, position, action, encoded, block } = placed;
+      const sent = history.sent.get(id);
+      if (sent ? sent.flaw : !isSignedBy(action.key, network, encoded)) yield { position, flaw: sent?.flaw ?? 'a bad signature' };
+      if (key && key !== action.key) yield { position, flaw: "not the account's key" };
+      if (action.expiry > 0 && block.time > action.expiry) yield { position, flaw: 'expired' };
+    }
+  },
+
+  *'P3 no means no'(history) {
+    const copiesTaken = new Map();
+    for (const { id } of history.all('submit')) copiesTaken.set(id, (copiesTaken.get(id) ?? 0) + 1);
+    for (const problem of history.honest('problem')) {
+      const { submitted: id, code } = problem;
+      if (id && REFUSALS.includes(code)) copiesTaken.set(id, copiesTaken.get(id) - 1);
+      if (id && ACCUSATIONS.includes(code) && !history.sent.get(id).flaw) yield { goodActionCalledBad: problem };
+    }
+    for (const [id, taken] of copiesTaken) if (taken === 0 && history.placeOf.has(id)) yield { alwaysRefusedYetApplied: id };
+    for (const closed of history.all('closed')) if (closed.why === 'expired' && history.placeOf.has(closed.id)) yield { closedYetApplied: closed };
+  },
+
+  *'P4 reads never go back'(history) {
+    for (const read of history.honest('read')) if (read.position < read.minPosition) yield read;
+  },
+
+  *'P4 a read shows its position'(history) {
+    const model = new Model();
+    const reads = history.all('read').toSorted((a, b) => b.position - a.position);
+    function* compareAt(position) {
+      while (reads.at(-1)?.position === position) {
+        const read = reads.pop();
+        const expected = model.expected(read.array, read.number);
+        if (!shows(read.value, expected)) yield { read, expected };
+      }
+    }
+    yield* compareAt(0);
+    for (const { placed } of replay(history, model)) yield* compareAt(placed.position);
+  },
+
+  *'P5 no supermajority, no order'(history) {
+    for (const { at: from, sides } of history.all('apart')) {
+      const until = history.all('together').find(({ since }) => since === from)?.at ?? Infinity;
+      for (const receipt of history.all('receipt')) {
+        if (receipt.at >= until || history.sent.get(receipt.id).at <= from) continue;
+        const { seats } = history.headers.get(receipt.block);
+        if (!sides.some((side) => side.filter((id) => seats.includes(id)).length >= supermajority(seats.length))) yield { receipt, sides };
+      }
+    }
+  },
+
+  *'P6 every answer is proved'(history) {
+    yield* history.honest('unproved');
+  },
+
+  *'P6 a fault costs only time'(history) {
+    yield* history.all('expected').filter(({ isMet }) => !isMet);
+    yield* history.honest('status').filter(({ phase }) => phase === 'halted');
+    yield* history.honest('died');
+    yield* history.all('brokenOff');
+  },
+
+  *'P6 no answer before catching up'(history) {
+    for (const { node, at, position } of history.all('afresh')) {
+      yield* history.honest('read').filter((read) => read.node === node && read.at > at && read.position < position);
+    }
+  },
+
+  *'P6 no honest node is accused'(history) {
+    const everLied = (id) => history.all('honesty').some(({ node, lies }) => node === id && lies);
+    for (const { hash, accused } of history.all('block')) {
+      if (!accused.every(everLied)) yield { accused, height: history.headers.get(hash).height };
+    }
+  },
+};
+
+function follows(header, before) {
+  return (
+    header.previous === before.hash &&
+    header.position === before.position + header.actionCount &&
+    header.time >= before.time &&
+    header.epoch === before.epoch + (before.nextRoster ? 1 : 0)
+  );
+}
+
+/** Applies the final order to the model. Yields each action once it is applied, with the key that its account had before. */
+function* replay(history, model) {
+  for (const placed of history.isWhole ? history.order : []) {
+    const { key, used } = model.account(placed.action.signer);
+    used.add(placed.action.number);
+    yield { placed, key, wrongOutcome: model.apply(placed.action, placed, placed.block) };
+  }
+}
+
+function shows(value, expected) {
+  if (value === null || expected === null) return value === expected;
+  const usedCount = value.used?.reduce((sum, edge, index) => sum + (index % 2 === 0 ? -edge : edge), 0);
+  return Object.entries(expected).every(([field, wanted]) => isDeepStrictEqual(field === 'usedCount' ? usedCount : value[field], wanted));
+}

@@ -1,0 +1,46 @@
+import { Reader, sha256 } from '../protocol/encoding.js';
+import * as shapes from '../protocol/shapes.js';
+
+/** A record, sorted out: its entries by kind, and the final order, which is the chain of hashes that leads to the last receipt. */
+export class History {
+  #byKind = new Map();
+
+  constructor(entries) {
+    for (const entry of entries) (this.#byKind.get(entry.kind) ?? this.#byKind.set(entry.kind, []).get(entry.kind)).push(entry);
+    this.headers = new Map(this.all('header').map((header) => [header.hash, header]));
+    this.sent = new Map(this.all('action').toReversed().map((action) => [action.id, action]));
+    this.chain = this.#chain();
+    this.order = this.chain.flatMap((block) => block.actions.map((entry, index) => placed(entry, index, block)));
+    this.placeOf = new Map(this.order.map((each) => [each.id, each]));
+    this.height = this.chain.at(-1)?.height ?? 0;
+    this.isWhole = this.chain[0]?.height === 1;
+  }
+
+  all(kind) {
+    return this.#byKind.get(kind) ?? [];
+  }
+
+  /** Leaves out what nodes said while they were set to lie. */
+  honest(kind) {
+    return this.all(kind).filter((entry) => !this.wasLying(entry));
+  }
+
+  wasLying({ node, at }) {
+    return this.all('honesty').findLast((entry) => entry.node === node && entry.at <= at)?.lies ?? false;
+  }
+
+  /** A run that was broken off has no last receipt. Its highest block stands in. */
+  #chain() {
+    const bodies = new Map(this.all('block').map((block) => [block.hash, block]));
+    const chain = [];
+    let hash = this.all('last').at(-1)?.block ?? this.all('block').at(-1)?.hash;
+    for (; bodies.has(hash); hash = this.headers.get(hash).previous) chain.push({ ...bodies.get(hash), ...this.headers.get(hash) });
+    return chain.reverse();
+  }
+}
+
+function placed([base64, verdict, created], index, block) {
+  const encoded = Buffer.from(base64, 'base64');
+  const position = block.position - block.actionCount + 1 + index;
+  return { id: sha256(encoded), position, verdict, created, block, encoded, action: Reader.whole(encoded, shapes.action) };
+}

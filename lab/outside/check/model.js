@@ -1,0 +1,172 @@
+// The co-ops' rules as docs/PROTOCOL.md gives them, written a second time and as plainly as can be.
+import { sha256 } from '../protocol/encoding.js';
+import { supermajority } from '../protocol/trust.js';
+
+const [INVITED, MEMBER, MODERATOR, ADMIN] = [0, 1, 2, 3];
+
+const VERDICTS = [
+  'done', 'no such account', 'no such space', 'no such post', 'insufficient funds', 'not a steward', 'not invited', 'already in space',
+  'not in space', 'not an admin', 'not a moderator', 'last admin', 'too many spaces', 'too many invitations', 'not the author', 'already erased',
+];
+
+const DONE = 0;
+
+export class Model {
+  accounts = [];
+  spaces = [];
+  posts = [];
+  supply = 0;
+  #proposals = [];
+
+  /** Operators' accounts come with the roster, not by an action, so their keys are not known here. */
+  account(number) {
+    return (this.accounts[number] ??= { balance: 0, used: new Set(), roles: new Map() });
+  }
+
+  /** Applies an action that the network says had this outcome. Returns what is wrong with that outcome, if anything. */
+  apply({ signer, operation }, { verdict, created }, block) {
+    const { objections, effect } = this[operation.kind]({ ...operation, signer, created: created - 1, block }, this.account(signer));
+    if (verdict === DONE) effect();
+    // Which of several reasons is given is not specified, nor are the finer points of governance.
+    const reasons = Object.keys(objections).filter((reason) => objections[reason]);
+    if (verdict === DONE) return reasons.length > 0 && `${operation.kind} was done in spite of: ${reasons}`;
+    return verdict < VERDICTS.length && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict]}`;
+  }
+
+  /** The fields that a read must show, or null if there is no such record. */
+  expected(array, number) {
+    if (array === 'governance') return { supply: this.supply };
+    if (array === 'posts') return this.posts[number] ?? null;
+    if (array === 'spaces') {
+      if (!this.spaces[number]) return null;
+      const { roles, ...space } = this.spaces[number];
+      return { ...space, members: count(roles, (role) => role >= MEMBER), admins: count(roles, (role) => role === ADMIN) };
+    }
+    const { key, balance, used, roles } = this.account(number);
+    return { ...(key && { key }), balance, usedCount: used.size, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
+  }
+
+  transfer({ recipient, amount }, payer) {
+    return {
+      objections: { 'insufficient funds': payer.balance < amount },
+      effect: () => {
+        payer.balance -= amount;
+        this.account(recipient).balance += amount;
+      },
+    };
+  }
+
+  enrol({ key, created }, signer) {
+    return {
+      objections: { 'not a steward': !signer.isSteward, 'the account exists': this.accounts[created]?.key },
+      effect: () => (this.account(created).key = key),
+    };
+  }
+
+  appointSteward({ key, created }) {
+    return { objections: {}, effect: () => Object.assign(this.account(created), { key, isSteward: true }) };
+  }
+
+  rotateKey({ key }, signer) {
+    return { objections: {}, effect: () => (signer.key = key) };
+  }
+
+  createSpace({ signer, name, open, created }) {
+    return {
+      objections: { 'its number is out of turn': created !== this.spaces.length },
+      effect: () => this.#grant(this.spaces.push({ name, open, posts: 0, newestPostPlusOne: 0, roles: new Map() }) - 1, signer, ADMIN),
+    };
+  }
+
+  invite({ signer, space, member }) {
+    const role = this.#role(space, member);
+    return {
+      objections: { 'not a moderator': !(this.#role(space, signer) >= MODERATOR), 'already in space': role >= MEMBER },
+      effect: () => this.#grant(space, member, INVITED),
+    };
+  }
+
+  join({ signer, space }) {
+    const role = this.#role(space, signer);
+    return {
+      objections: { 'already in space': role >= MEMBER, 'not invited': role === undefined && !this.spaces[space].open },
+      effect: () => this.#grant(space, signer, MEMBER),
+    };
+  }
+
+  leave({ signer, space }) {
+    return {
+      objections: { 'not in space': this.#role(space, signer) === undefined, 'last admin': this.#isLastAdmin(space, signer) },
+      effect: () => this.#grant(space, signer, undefined),
+    };
+  }
+
+  setRole({ signer, space, member, role }) {
+    return {
+      objections: {
+        'not an admin': this.#role(space, signer) !== ADMIN,
+        'not in space': !(this.#role(space, member) >= MEMBER),
+        'last admin': role !== ADMIN && this.#isLastAdmin(space, member),
+      },
+      effect: () => this.#grant(space, member, role),
+    };
+  }
+
+  post({ signer, space, body, created, block }) {
+    const place = this.spaces[space];
+    return {
+      objections: { 'not in space': !(this.#role(space, signer) >= MEMBER), 'its number is out of turn': created !== this.posts.length },
+      effect: () => {
+        const post = { space, author: signer, time: block.time, previousPlusOne: place.newestPostPlusOne, bodyHash: sha256(body) };
+        place.newestPostPlusOne = this.posts.push(post);
+        place.posts++;
+      },
+    };
+  }
+
+  erase({ signer, post }) {
+    const found = this.posts[post];
+    return {
+      objections: { 'no such post': !found, 'not the author': found?.author !== signer, 'already erased': found?.bodyHash === null },
+      effect: () => found && (found.bodyHash = null),
+    };
+  }
+
+  propose({ signer, change, created }) {
+    return { objections: {}, effect: () => (this.#proposals[created] = { change, approvers: new Set([signer]) }) };
+  }
+
+  approve({ signer, proposal }) {
+    return { objections: { 'no such proposal': !this.#proposals[proposal] }, effect: () => this.#proposals[proposal]?.approvers.add(signer) };
+  }
+
+  enact({ proposal, block }) {
+    const { change, approvers } = this.#proposals[proposal] ?? {};
+    return {
+      objections: { 'approvals lacking': !(approvers?.size >= supermajority(block.seats.length)) },
+      effect: () => {
+        delete this.#proposals[proposal];
+        if (change?.kind !== 'issue') return;
+        this.account(change.recipient).balance += change.amount;
+        this.supply += change.amount;
+      },
+    };
+  }
+
+  #role(space, member) {
+    return this.spaces[space].roles.get(member);
+  }
+
+  #isLastAdmin(space, member) {
+    return this.#role(space, member) === ADMIN && count(this.spaces[space].roles, (role) => role === ADMIN) === 1;
+  }
+
+  #grant(space, member, role) {
+    for (const [roles, key] of [[this.spaces[space].roles, member], [this.account(member).roles, space]]) {
+      if (role === undefined) roles.delete(key);
+      else roles.set(key, role);
+    }
+  }
+}
+
+const count = (roles, test) => [...roles.values()].filter(test).length;

@@ -1,0 +1,112 @@
+// Every fault is a function that inflicts it, and returns the function that heals it.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { changes } from '../protocol/actions.js';
+
+const isSeated = (id, { seats }) => seats.some((seat) => seat.id === id);
+
+/** The checker holds a node that starts on an old or empty disk to all that the clients had seen when it went down. */
+async function startAfresh(machine, { recorder }, spoil, ...flags) {
+  await machine.kill();
+  const { position } = recorder.client.highest;
+  spoil();
+  return () => {
+    recorder.log.add('afresh', { node: machine.id, position });
+    machine.start(...flags);
+  };
+}
+
+/** New keys and an empty disk, through the roster. */
+async function reseat(machine, { federation, recorder }) {
+  await machine.kill();
+  const candidate = await federation.renew(machine.id);
+  const isDone = ({ seats }) => seats.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
+  await recorder.council.decide((governance) => !isDone(governance) && changes[isSeated(machine.id, governance) ? 'replace' : 'admit'](candidate));
+  machine.start();
+}
+
+/** Faults of one node. Fewer than a third of the nodes have one at a time. */
+export const ofOne = {
+  async kill(machine) {
+    await machine.kill();
+    return () => machine.start();
+  },
+
+  async 'kill again and again'(machine, { random }) {
+    for (let left = 3; left > 0; left--) {
+      await machine.kill();
+      machine.start();
+      await sleep(random.between(500, 4_000));
+    }
+    await machine.kill();
+    return () => machine.start();
+  },
+
+  pause(machine) {
+    machine.pause();
+    return () => machine.resume();
+  },
+
+  'cut off': ({ id }, { switchboard }) => switchboard.cut((from, to) => from === id || to === id),
+
+  deafen: ({ id }, { switchboard }) => switchboard.cut((from, to) => to === id),
+
+  'cut off from half': ({ id }, { switchboard }) => switchboard.cut((from, to) => (from === id || to === id) && (from + to) % 2 === 0),
+
+  'empty disk': (machine, scene) => startAfresh(machine, scene, () => machine.wipe()),
+
+  async 'old disk'(machine, scene) {
+    if (!machine.hasBackup) await machine.backUp().then(() => sleep(3_000));
+    return startAfresh(machine, scene, () => machine.restore(), '--restored');
+  },
+
+  async replace(machine, scene) {
+    await machine.kill();
+    return () => reseat(machine, scene);
+  },
+
+  async 'remove and admit'(machine, scene) {
+    await scene.recorder.council.decide((governance) => governance.seats.length > 4 && isSeated(machine.id, governance) && changes.remove(machine.id));
+    return () => reseat(machine, scene);
+  },
+};
+
+/** The checker is told who can still reach whom, from when the fault has taken hold until just before it is healed. */
+function apart({ recorder }, sides, heal) {
+  const { at } = recorder.log.add('apart', { sides });
+  return () => {
+    recorder.log.add('together', { since: at });
+    heal();
+  };
+}
+
+function halves({ machines, random }) {
+  const shuffled = random.shuffled(machines);
+  return [shuffled.slice(0, machines.length >> 1), shuffled.slice(machines.length >> 1)];
+}
+
+const idsOf = (machines) => machines.map(({ id }) => id);
+
+async function stop(machines, how) {
+  const running = machines.filter(({ isRunning }) => isRunning);
+  await Promise.all(running.map(how));
+  return running;
+}
+
+/** Faults that leave no supermajority. */
+export const ofAll = {
+  split(scene) {
+    const sides = halves(scene).map(idsOf);
+    return apart(scene, sides, scene.switchboard.cut((from, to) => sides[0].includes(from) !== sides[0].includes(to)));
+  },
+
+  async 'kill all'({ machines, random }) {
+    const killed = await stop(machines, (machine) => machine.kill());
+    return () => Promise.all(killed.map((machine) => sleep(random.below(3_000)).then(() => machine.start())));
+  },
+
+  async 'kill half'(scene) {
+    const [spared, struck] = halves(scene);
+    const killed = await stop(struck, (machine) => machine.kill());
+    return apart(scene, [idsOf(spared)], () => killed.forEach((machine) => machine.start()));
+  },
+};

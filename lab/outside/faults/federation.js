@@ -1,0 +1,81 @@
+// A network's folders, made by the commands of docs/FOUNDING.md.
+import { execFile } from 'node:child_process';
+import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { availableParallelism } from 'node:os';
+import { resolve } from 'node:path';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+import { keyPair } from '../protocol/actions.js';
+import { fromHex } from '../protocol/encoding.js';
+
+const REPOSITORY = fileURLToPath(new URL('../../..', import.meta.url));
+const BRIEF_JVM = { ...process.env, COMMONS_JAVA_OPTIONS: '-XX:TieredStopAtLevel=1 -XX:+UseSerialGC' };
+const COMMANDS_AT_ONCE = Math.min(4, availableParallelism());
+
+export class Federation {
+  constructor(folder) {
+    this.folder = resolve(folder);
+  }
+
+  path(...parts) {
+    return resolve(this.folder, ...parts);
+  }
+
+  /** Each place has the `peer` and `api` addresses of one node. The folder must be new. */
+  async found(places) {
+    mkdirSync(this.path('program'), { recursive: true });
+    mkdirSync(this.path('coop0'));
+    await promisify(execFile)(resolve(REPOSITORY, 'commons'), ['build']);
+    // A copy, so that the whole run is of one build.
+    for (const part of ['commons', 'dist']) cpSync(resolve(REPOSITORY, part), this.path('program', part), { recursive: true });
+    writeFileSync(this.path('places.json'), JSON.stringify(places));
+    await this.#forEachCoop((id) => this.#init(id));
+    const descriptors = places.map((_, id) => `coop${id}/descriptor`);
+    const said = await this.#commons('coop', 'found', '--name', 'Outside', '--time', '2026-01-01T00:00:00Z', '--out', 'founded', ...descriptors);
+    this.network = said.match(/[0-9a-f]{64}/)[0];
+    await this.#forEachCoop((id) => this.#configure(id, '--founder'));
+  }
+
+  get places() {
+    return JSON.parse(readFileSync(this.path('places.json')));
+  }
+
+  /** All that the clients are given. */
+  get access() {
+    const secretOf = (id) => readFileSync(this.path(`coop${id}/keys/operator.key`), 'utf8').match(/secret = (\w+)/)[1];
+    return {
+      genesis: readFileSync(this.path('founded/genesis')),
+      addresses: this.places.map(({ api }) => api),
+      operatorKeys: this.places.map((_, id) => keyPair(fromHex(secretOf(id)))),
+    };
+  }
+
+  /** Gives the co-op a new node, with new keys and an empty disk, and returns its candidate. */
+  async renew(id) {
+    rmSync(this.path(`coop${id}/node`), { recursive: true });
+    await this.#init(id);
+    await this.#configure(id);
+    return fromHex(readFileSync(this.path(`coop${id}/descriptor`), 'utf8').match(/^[0-9a-f]+$/m)[0]);
+  }
+
+  #init(id) {
+    return this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`);
+  }
+
+  #configure(id, ...flags) {
+    const { api } = this.places[id];
+    const listen = api.startsWith('127.') ? api : api.replace(/.*:/, '0.0.0.0:');
+    return this.#commons('coop', 'configure', 'founded', '--network', this.network, '--api', listen, '--dir', `coop${id}`, ...flags);
+  }
+
+  async #forEachCoop(step) {
+    const ids = this.places.keys();
+    await Promise.all(Array.from({ length: COMMANDS_AT_ONCE }, async () => {
+      for (const id of ids) await step(id);
+    }));
+  }
+
+  async #commons(...words) {
+    return (await promisify(execFile)(this.path('program/commons'), words.map(String), { cwd: this.folder, env: BRIEF_JVM })).stdout;
+  }
+}

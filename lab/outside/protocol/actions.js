@@ -1,0 +1,49 @@
+// docs/PROTOCOL.md, section 3.
+import { createPrivateKey, createPublicKey, randomBytes, sign, verify } from 'node:crypto';
+import { bytes, fromHex, join, octet, sha256, text, varint } from './encoding.js';
+
+const PRIVATE_KEY_PREFIX = fromHex('302e020100300506032b657004220420');
+const PUBLIC_KEY_PREFIX = fromHex('302a300506032b6570032100');
+const SIGNATURE_BYTES = 64;
+
+export function keyPair(seed = randomBytes(32)) {
+  const secret = createPrivateKey({ key: join(PRIVATE_KEY_PREFIX, seed), format: 'der', type: 'pkcs8' });
+  return { secret, key: createPublicKey(secret).export({ format: 'der', type: 'spki' }).subarray(PUBLIC_KEY_PREFIX.length) };
+}
+
+export const operations = {
+  transfer: (recipient, amount) => join(octet(1), varint(recipient), varint(amount)),
+  enrol: (key) => join(octet(2), key),
+  rotateKey: (key) => join(octet(3), key),
+  createSpace: (name, open) => join(octet(4), text(name), octet(open ? 1 : 0)),
+  invite: (space, member) => join(octet(5), varint(space), varint(member)),
+  join: (space) => join(octet(6), varint(space)),
+  leave: (space) => join(octet(7), varint(space)),
+  setRole: (space, member, role) => join(octet(8), varint(space), varint(member), octet(role)),
+  post: (space, body) => join(octet(9), varint(space), bytes(body)),
+  erase: (post) => join(octet(10), varint(post)),
+  appointSteward: (key) => join(octet(11), key),
+  propose: (change) => join(octet(12), change),
+  approve: (proposal) => join(octet(13), varint(proposal)),
+  enact: (proposal) => join(octet(14), varint(proposal)),
+};
+
+export const changes = {
+  admit: (candidate) => join(octet(1), candidate),
+  remove: (seatId) => join(octet(2), varint(seatId)),
+  replace: (candidate) => join(octet(3), candidate),
+  issue: (recipient, amount) => join(octet(4), varint(recipient), varint(amount)),
+};
+
+const toSign = (network, unsigned) => join(text('commons/action/1'), fromHex(network), unsigned);
+
+export function signAction(network, { account, keys, number, expiry = 0 }, operation) {
+  const unsigned = join(octet(1), fromHex(network).subarray(0, 4), varint(account), keys.key, varint(number), varint(expiry), operation);
+  const encoded = join(unsigned, sign(null, toSign(network, unsigned), keys.secret));
+  return { id: sha256(encoded), encoded, account, number, expiry };
+}
+
+export function isSignedBy(key, network, encoded) {
+  const publicKey = createPublicKey({ key: join(PUBLIC_KEY_PREFIX, fromHex(key)), format: 'der', type: 'spki' });
+  return verify(null, toSign(network, encoded.subarray(0, -SIGNATURE_BYTES)), publicKey, encoded.subarray(-SIGNATURE_BYTES));
+}

@@ -1,0 +1,55 @@
+// What hangs from a header: docs/PROTOCOL.md, sections 2, 5 and 6. Each function throws if the proof fails.
+import { Reader, demand, fromHex, join, octet, sha256, text } from './encoding.js';
+import * as shapes from './shapes.js';
+
+const leaf = (value) => sha256(octet(0), value);
+const node = (left, right) => sha256(octet(1), fromHex(left + right));
+
+function demandIncluded(value, index, size, path, root) {
+  demand(index >= 0 && index < size, 'a leaf is outside its tree');
+  let hash = leaf(value);
+  let used = 0;
+  for (let last = size - 1; last > 0; index >>= 1, last >>= 1) {
+    if (index % 2 === 1) hash = node(path[used++], hash);
+    else if (index < last) hash = node(hash, path[used++]);
+  }
+  demand(used === path.length && hash === root, 'a path does not lead to its root');
+}
+
+function rootOf(hashes) {
+  if (hashes.length <= 1) return hashes[0] ?? sha256();
+  const split = 2 ** Math.ceil(Math.log2(hashes.length) - 1);
+  return node(rootOf(hashes.slice(0, split)), rootOf(hashes.slice(split)));
+}
+
+export function openReceipt(id, receipt, header) {
+  const { position, outcome, path } = receipt;
+  demand(receipt.id === id, 'the receipt is for another action');
+  const index = position - (header.position - header.actionCount + 1);
+  demandIncluded(join(fromHex(id), outcome.encoded), index, header.actionCount, path, header.actionsRoot);
+  return { position, verdict: outcome.verdict, created: outcome.created };
+}
+
+/** The record with that number in that array, or null if it is proved not to exist. */
+export function openRecord(array, number, { summary, leaves, body }, header) {
+  demand(sha256(text('commons/state/1'), summary.encoded) === header.stateRoot, 'the summary is of another state');
+  const { count, root } = summary[array];
+  demand(leaves.length === (number < count ? 1 : 0), 'a leaf is missing or left over');
+  if (number < count) demandIncluded(leaves[0].record, number, count, leaves[0].path, root);
+  const record = number < count ? Reader.whole(leaves[0].record, shapes.records[array]) : null;
+  demand(record?.bodyHash ? sha256(body) === record.bodyHash : body.length === 0, 'the body is not that of the post');
+  return record;
+}
+
+export function openBody(encoded, header) {
+  const { evidence, actions } = Reader.whole(encoded, shapes.body);
+  const leaves = actions.map(({ action, outcome }) => leaf(join(fromHex(sha256(action)), outcome.encoded)));
+  demand(leaves.length === header.actionCount && rootOf(leaves) === header.actionsRoot, 'the actions are not those of the header');
+  return {
+    accused: evidence.map(({ event }) => event.creator),
+    actions: actions.map(({ action, outcome }) => [action.toString('base64'), outcome.verdict, outcome.created]),
+  };
+}
+
+/** Whether the number lies in one of the ranges whose edges these are. */
+export const isUsed = (edges, number) => edges.findLastIndex((edge) => edge <= number) % 2 === 0;

@@ -1,0 +1,133 @@
+// The shapes of docs/PROTOCOL.md, sections 3 to 7, each as a function of a Reader.
+import { demand } from './encoding.js';
+
+const number = (r) => r.varint();
+const hash = (r) => r.hex();
+
+function oneOf(r, shapes) {
+  const shape = shapes[r.octet()];
+  demand(shape, 'an unknown kind');
+  return shape(r);
+}
+
+const seat = (r) => ({ id: r.varint(), nodeKey: r.hex(), blockKey: r.hex(96), operatorKey: r.hex(), address: r.text() });
+const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), seats: r.list(seat) }));
+const candidate = (r) => ({ seat: seat(r), possession: r.hex(48) });
+
+export const genesis = (r) =>
+  r.withBytes(() => ({
+    name: r.text(), roster: roster(r), time: r.varint(),
+    suspends: r.flag(), gatherMillis: r.varint(), intervalMillis: r.varint(), stateRoot: r.hex(),
+  }));
+
+const change = (r) =>
+  oneOf(r, {
+    1: () => ({ kind: 'admit', ...candidate(r) }),
+    2: () => ({ kind: 'remove', seatId: r.varint() }),
+    3: () => ({ kind: 'replace', ...candidate(r) }),
+    4: () => ({ kind: 'issue', recipient: r.varint(), amount: r.varint() }),
+  });
+
+const operation = (r) =>
+  oneOf(r, {
+    1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint() }),
+    2: () => ({ kind: 'enrol', key: r.hex() }),
+    3: () => ({ kind: 'rotateKey', key: r.hex() }),
+    4: () => ({ kind: 'createSpace', name: r.text(), open: r.flag() }),
+    5: () => ({ kind: 'invite', space: r.varint(), member: r.varint() }),
+    6: () => ({ kind: 'join', space: r.varint() }),
+    7: () => ({ kind: 'leave', space: r.varint() }),
+    8: () => ({ kind: 'setRole', space: r.varint(), member: r.varint(), role: r.octet() }),
+    9: () => ({ kind: 'post', space: r.varint(), body: r.bytes() }),
+    10: () => ({ kind: 'erase', post: r.varint() }),
+    11: () => ({ kind: 'appointSteward', key: r.hex() }),
+    12: () => ({ kind: 'propose', change: change(r) }),
+    13: () => ({ kind: 'approve', proposal: r.varint() }),
+    14: () => ({ kind: 'enact', proposal: r.varint() }),
+  });
+
+export const action = (r) => ({
+  version: r.octet(), networkTag: r.hex(4), signer: r.varint(), key: r.hex(), number: r.varint(), expiry: r.varint(),
+  operation: operation(r), signature: r.take(64),
+});
+
+const header = (r) =>
+  r.withBytes(() => ({
+    height: r.varint(), epoch: r.varint(), roundPlusOne: r.varint(), position: r.varint(), actionCount: r.varint(), time: r.varint(),
+    previous: r.hex(), actionsRoot: r.hex(), bodyHash: r.hex(), stateRoot: r.hex(), eventsHash: r.hex(), nextRoster: r.optional(hash),
+  }));
+
+const certificate = (r) => ({ signers: r.bytes(), signature: r.hex(48) });
+const certified = (r) => ({ header: header(r), certificate: certificate(r) });
+const outcome = (r) => r.withBytes(() => ({ verdict: r.octet(), created: r.varint() }));
+
+const signedEvent = (r) => ({
+  epoch: r.varint(), creator: r.varint(), round: r.varint(), index: r.varint(),
+  parentsHash: r.hex(), time: r.varint(), payloadHash: r.hex(), signature: r.hex(64),
+});
+
+const evidence = (r) =>
+  oneOf(r, {
+    1: () => ({ mark: r.octet(), event: signedEvent(r), twin: signedEvent(r) }),
+    2: () => ({ event: signedEvent(r), payload: r.bytes() }),
+  });
+
+export const body = (r) => ({ evidence: r.list(evidence), actions: r.list(() => ({ action: r.bytes(), outcome: outcome(r) })) });
+
+const extent = (r) => ({ count: r.varint(), root: r.hex() });
+
+const stateProof = (r) => ({
+  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r) })),
+  leaves: r.list(() => ({ record: r.bytes(), path: r.list(hash) })),
+  body: r.bytes(),
+});
+
+/** The edges of the used ranges. Nothing here makes enough ranges for one to be retired. */
+function usedEdges(r) {
+  let edge = r.varint();
+  return r.list(() => [(edge += r.varint()), (edge += r.varint())]).flat();
+}
+
+export const records = {
+  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), balance: r.varint(), used: usedEdges(r), roles: r.list(number) }),
+  spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
+  posts: (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.optional(hash) }),
+  governance: (r) => ({
+    seats: roster(r).seats.map(({ id, nodeKey }) => ({ id, nodeKey })),
+    supply: r.varint(),
+    operators: r.list(() => ({ seatId: r.varint(), account: r.varint() })),
+    proposalCount: r.varint(),
+    proposals: r.list(() => ({ number: r.varint(), proposer: r.varint(), time: r.varint(), change: change(r).kind, approvers: r.list(number) })),
+    convictions: r.list(() => ({ seatId: r.varint(), nodeKey: r.hex(), height: r.varint(), time: r.varint() })),
+    lastSuspensionTime: r.varint(),
+  }),
+};
+
+const PHASES = ['starting', 'catching up', 'serving', 'halted'];
+
+const PROBLEMS = [
+  'malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'expired', 'already-used',
+  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown',
+];
+
+const reply = (r) =>
+  oneOf(r, {
+    0: () => ({ kind: 'problem', code: PROBLEMS[r.varint()], detail: r.text() }),
+    1: () => ({ kind: 'receipt', id: r.hex(), position: r.varint(), outcome: outcome(r), path: r.list(hash) }),
+    2: () => ({ kind: 'closed', proof: stateProof(r) }),
+    3: () => ({ kind: 'value', proof: stateProof(r) }),
+    4: () => ({ kind: 'stateHash', hash: r.hex() }),
+    5: () => ({ kind: 'blocks', blocks: r.list(() => ({ ...certified(r), body: r.bytes() })) }),
+    6: () => ({
+      kind: 'status', network: r.hex(), nodeId: r.varint(), phase: PHASES[r.varint()], reason: r.text(), peers: r.varint(),
+      round: r.varint(), eventsHeld: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
+    }),
+  });
+
+export const frame = (r) =>
+  oneOf(r, {
+    1: () => ({ kind: 'genesis', genesis: genesis(r) }),
+    2: () => ({ kind: 'nextEpoch', ...certified(r), next: roster(r) }),
+    3: () => ({ kind: 'at', header: header(r), certificate: r.optional(certificate) }),
+    4: () => ({ kind: 'reply', tag: r.varint(), reply: reply(r) }),
+  });

@@ -1,0 +1,49 @@
+// From the genesis to a header that holds: docs/PROTOCOL.md, section 4.
+import { Reader, demand, fromHex, join, octet, sha256, text, varint } from './encoding.js';
+import { aggregateHolds } from './pairing.js';
+import * as shapes from './shapes.js';
+
+/** A header that is known to hold needs no second certificate. This share of them is checked all the same. */
+const RECHECKED_SHARE = 0.02;
+
+export const supermajority = (seats) => Math.floor((2 * seats) / 3) + 1;
+
+export class Trust {
+  #firstChecks = new Map();
+  #genesisHeader;
+
+  constructor(genesisBytes) {
+    const { roster, time, stateRoot } = Reader.whole(genesisBytes, shapes.genesis);
+    const zeros = (length) => Buffer.alloc(length);
+    this.network = sha256(text('commons/genesis/1'), genesisBytes);
+    this.rosters = [roster];
+    this.#genesisHeader = join(zeros(5), varint(time), zeros(32), fromHex(sha256()), zeros(32), fromHex(stateRoot), zeros(32), octet(0));
+  }
+
+  /** Gives the header with its hash, or throws. */
+  async open({ header, certificate }) {
+    const hash = sha256(text('commons/block/1'), fromHex(this.network), header.encoded);
+    demand(certificate ? await this.#holds(hash, header, certificate) : header.encoded.equals(this.#genesisHeader), 'a header does not hold');
+    return { ...header, hash };
+  }
+
+  async follow(change) {
+    const header = await this.open(change);
+    const { next } = change;
+    demand(header.nextRoster === sha256(text('commons/roster/1'), next.encoded) && next.epoch === header.epoch + 1, 'a roster does not follow');
+    this.rosters[next.epoch] ??= next;
+    return header;
+  }
+
+  async #holds(hash, header, { signers, signature }) {
+    const seats = this.rosters[header.epoch]?.seats;
+    demand(seats, 'a header came before its roster');
+    const indices = [...Array(8 * signers.length).keys()].filter((index) => (signers[index >> 3] >> index % 8) & 1);
+    if (signers.at(-1) === 0 || indices.at(-1) >= seats.length || indices.length < supermajority(seats.length)) return false;
+    const check = () => aggregateHolds(indices.map((index) => seats[index].blockKey), hash, signature);
+    const first = this.#firstChecks.get(hash);
+    if (first && (await first)) return Math.random() >= RECHECKED_SHARE || check();
+    this.#firstChecks.set(hash, check());
+    return this.#firstChecks.get(hash);
+  }
+}

@@ -1,0 +1,117 @@
+// Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
+import { bytes, demand, fromHex, join, octet, sha256, varint } from '../protocol/encoding.js';
+import { isUsed, openBody, openReceipt, openRecord } from '../protocol/proofs.js';
+import { Connection } from './connection.js';
+import { now } from './log.js';
+
+const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5 };
+const REDIAL_MILLIS = 200;
+
+export class Client {
+  /** The highest position of any receipt or read so far, and the header that it hung from. */
+  highest = { position: 0, height: 0 };
+  #connections = [];
+  #loggedHeaders = new Set();
+  #loggedBlocks = new Set();
+
+  constructor(addresses, trust, log) {
+    Object.assign(this, { addresses, trust, log });
+    this.nodes = [...addresses.keys()];
+  }
+
+  submit(node, action) {
+    this.log.add('submit', { node, id: action.id });
+    return this.#ask(node, join(octet(1), bytes(action.encoded)), { submitted: action.id }, {
+      receipt: (reply, anchor) => this.#receipt(node, action.id, reply, anchor),
+      closed: ({ proof }, anchor) => {
+        const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, proof, anchor);
+        const used = isUsed(value.used, action.number);
+        demand(used || (action.expiry > 0 && anchor.time > action.expiry), 'an open action was called closed');
+        return this.log.add('closed', { node, id: action.id, why: used ? 'used' : 'expired' });
+      },
+    });
+  }
+
+  fetchReceipt(node, id) {
+    return this.#ask(node, join(octet(2), fromHex(id)), {}, { receipt: (reply, anchor) => this.#receipt(node, id, reply, anchor) });
+  }
+
+  read(node, array, number, minPosition = this.highest.position) {
+    const query = array === 'governance' ? octet(QUERY_KINDS[array]) : join(octet(QUERY_KINDS[array]), varint(number));
+    const asked = { array, number, minPosition, askedAt: now() };
+    return this.#ask(node, join(octet(3), query, varint(minPosition)), {}, {
+      value: ({ proof }, anchor) => this.#reading(node, asked, proof, anchor),
+    });
+  }
+
+  stateHash(node, position) {
+    return this.#ask(node, join(octet(4), varint(position)), {}, {
+      stateHash: ({ hash }) => this.log.add('stateHash', { node, position, hash }),
+    });
+  }
+
+  blocks(node, fromHeight) {
+    return this.#ask(node, join(octet(5), varint(fromHeight)), {}, {
+      blocks: async ({ blocks }) => {
+        const headers = await Promise.all(blocks.map((block) => this.#block(node, block)));
+        demand(headers.every(({ height }, index) => height === fromHeight + index), 'other blocks than were asked for');
+        return { kind: 'blocks', count: blocks.length };
+      },
+    });
+  }
+
+  status(node) {
+    return this.#ask(node, octet(6), {}, { status: (status) => this.log.add('status', { node, ...status }) });
+  }
+
+  async #ask(node, request, about, openers) {
+    const { reply, anchor } = await this.#connection(node).ask(request);
+    if (reply.kind === 'problem') return this.log.add('problem', { node, ...about, code: reply.code, detail: reply.detail });
+    try {
+      demand(openers[reply.kind], `an unexpected ${reply.kind}`);
+      return await openers[reply.kind](reply, anchor);
+    } catch (error) {
+      return this.log.add('unproved', { node, ...about, why: error.message });
+    }
+  }
+
+  #connection(node) {
+    const { connection, dialledAt } = this.#connections[node] ?? {};
+    if (connection && !connection.isClosed) return connection;
+    if (now() < dialledAt + REDIAL_MILLIS) return { ask: async () => ({ reply: { kind: 'problem', code: 'not-sent' } }) };
+    const observer = { header: (header) => this.#header(node, header), unproved: (why) => this.log.add('unproved', { node, why }) };
+    this.#connections[node] = { connection: new Connection(this.addresses[node], this.trust, observer), dialledAt: now() };
+    return this.#connections[node].connection;
+  }
+
+  #receipt(node, id, reply, anchor) {
+    const receipt = openReceipt(id, reply, anchor);
+    this.#saw(anchor);
+    return this.log.add('receipt', { node, id, ...receipt, block: anchor.hash });
+  }
+
+  #reading(node, asked, proof, anchor) {
+    const value = openRecord(asked.array, asked.number, proof, anchor);
+    this.#saw(anchor);
+    return this.log.add('read', { node, ...asked, position: anchor.position, height: anchor.height, value });
+  }
+
+  async #block(node, block) {
+    const header = await this.trust.open(block);
+    demand(sha256(block.body) === header.bodyHash, 'the body is not that of the header');
+    this.#header(node, header);
+    if (!this.#loggedBlocks.has(header.hash)) this.log.add('block', { hash: header.hash, ...openBody(block.body, header) });
+    this.#loggedBlocks.add(header.hash);
+    return header;
+  }
+
+  #header(node, { encoded, ...header }) {
+    if (this.#loggedHeaders.has(header.hash)) return;
+    this.#loggedHeaders.add(header.hash);
+    this.log.add('header', { node, ...header, seats: this.trust.rosters[header.epoch].seats.map(({ id }) => id) });
+  }
+
+  #saw(anchor) {
+    if (anchor.height > this.highest.height) this.highest = anchor;
+  }
+}

@@ -1,0 +1,86 @@
+// One WebSocket to one node: docs/PROTOCOL.md, section 7.
+import WebSocket from 'ws';
+import { Reader, demand, join, varint } from '../protocol/encoding.js';
+import * as shapes from '../protocol/shapes.js';
+
+const MESSAGE_BYTES = 200_000;
+const LINGER_MILLIS = 2;
+const HANDSHAKE_MILLIS = 5_000;
+const SILENCE_MILLIS = 15_000;
+
+const LOST = { reply: { kind: 'problem', code: 'connection-lost' } };
+
+export class Connection {
+  isClosed = false;
+  #socket;
+  #trust;
+  #observer;
+  #unsent = [];
+  #waiting = new Map();
+  #nextTag = 0;
+  #anchor = null;
+  #reading = Promise.resolve();
+  #silence;
+
+  /** The observer is told of each `header` that holds, and of anything `unproved`. */
+  constructor(address, trust, observer) {
+    this.#trust = trust;
+    this.#observer = observer;
+    this.#socket = new WebSocket(`ws://${address}/v1/stream?rosters=${trust.rosters.length}`, { handshakeTimeout: HANDSHAKE_MILLIS });
+    // A machine that loses power closes nothing.
+    this.#silence = setTimeout(() => this.#socket.terminate(), SILENCE_MILLIS);
+    this.#socket.on('open', () => this.#flush());
+    this.#socket.on('error', () => this.#socket.terminate());
+    this.#socket.on('close', () => this.#inTurn(() => this.#close()));
+    this.#socket.on('message', (message) => {
+      this.#silence.refresh();
+      this.#inTurn(() => this.#read(message));
+    });
+  }
+
+  /** Gives the reply, with the proved header that it hangs from. */
+  ask(request) {
+    const tag = this.#nextTag++;
+    if (this.#unsent.push(join(varint(tag), request)) === 1) setTimeout(() => this.#flush(), LINGER_MILLIS);
+    return new Promise((resolve) => this.#waiting.set(tag, resolve));
+  }
+
+  #flush() {
+    while (this.#unsent.length > 0 && this.#socket.readyState === WebSocket.OPEN) {
+      let size = 0;
+      const tooMany = this.#unsent.findIndex((request) => (size += request.length) > MESSAGE_BYTES);
+      this.#socket.send(Buffer.concat(this.#unsent.splice(0, tooMany < 0 ? Infinity : tooMany)));
+    }
+  }
+
+  #inTurn(step) {
+    this.#reading = this.#reading.then(() => this.isClosed || step());
+  }
+
+  async #read(message) {
+    try {
+      for (const reader = new Reader(message); !reader.isDone; ) {
+        const frame = shapes.frame(reader);
+        if (frame.kind === 'nextEpoch') this.#observer.header(await this.#trust.follow(frame));
+        if (frame.kind === 'at') this.#observer.header((this.#anchor = await this.#trust.open(frame)));
+        if (frame.kind === 'reply') this.#answer(frame);
+      }
+    } catch (error) {
+      this.#observer.unproved(error.message);
+      this.#close();
+    }
+  }
+
+  #answer({ tag, reply }) {
+    demand(this.#waiting.has(tag), 'a reply to no request');
+    this.#waiting.get(tag)({ reply, anchor: this.#anchor });
+    this.#waiting.delete(tag);
+  }
+
+  #close() {
+    this.isClosed = true;
+    clearTimeout(this.#silence);
+    this.#socket.terminate();
+    this.#waiting.forEach((resolve) => resolve(LOST));
+  }
+}

@@ -1,0 +1,68 @@
+// What a patient client does: sign, and send the same bytes to one node after another until the matter is settled.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { signAction } from '../protocol/actions.js';
+
+const PATIENCE_MILLIS = 3_000;
+const FIRST_BACKOFF_MILLIS = 50;
+const LONGEST_BACKOFF_MILLIS = 2_000;
+
+/** The promise's value, or null if it takes longer. */
+export function within(millis, promise) {
+  let timer;
+  return Promise.race([promise, new Promise((resolve) => (timer = setTimeout(resolve, millis, null)))]).finally(() => clearTimeout(timer));
+}
+
+export class Courier {
+  /** How many actions are still being sent. */
+  unsettled = 0;
+
+  constructor(client, random) {
+    Object.assign(this, { client, random, log: client.log });
+  }
+
+  anyNode() {
+    return this.random.pick(this.client.nodes);
+  }
+
+  /** Signs with the member's next number, unless told otherwise. */
+  sign(member, operation, otherwise = {}) {
+    const number = otherwise.number ?? member.nextNumber++;
+    return signAction(otherwise.network ?? this.client.trust.network, { ...member, number, ...otherwise }, operation);
+  }
+
+  /** One copy to one node, and no second try. A flaw says why the action must never be applied. */
+  sendOnce(action, flaw) {
+    this.log.add('action', { id: action.id, account: action.account, flaw });
+    return this.client.submit(this.anyNode(), action);
+  }
+
+  /** Gives the receipt, or the proof that the action is closed. */
+  async deliver(action) {
+    this.log.add('action', { id: action.id, account: action.account, mustSettle: true });
+    this.unsettled++;
+    const answer = await this.#persist((node) => this.client.submit(node, action), ({ kind }) => kind === 'receipt' || kind === 'closed');
+    this.unsettled--;
+    return answer;
+  }
+
+  /** Gives the receipt of an action that has no rival for its number. */
+  async perform(member, operation) {
+    const action = this.sign(member, operation);
+    const answer = await this.deliver(action);
+    if (answer.kind === 'receipt') return answer;
+    return this.#persist((node) => this.client.fetchReceipt(node, action.id), ({ kind }) => kind === 'receipt');
+  }
+
+  async read(array, number = 0) {
+    const isFresh = (answer) => answer.kind === 'read' && answer.position >= answer.minPosition;
+    return (await this.#persist((node) => this.client.read(node, array, number), isFresh)).value;
+  }
+
+  async #persist(ask, isFinal) {
+    for (let backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, LONGEST_BACKOFF_MILLIS)) {
+      const answer = await within(PATIENCE_MILLIS, ask(this.anyNode()));
+      if (answer && isFinal(answer)) return answer;
+      await sleep(backoff);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+// The members, and all that they get up to.
+import { changes, keyPair, operations } from '../protocol/actions.js';
+import { fromHex, join, sha256 } from '../protocol/encoding.js';
+import { now } from './log.js';
+
+const MEMBERS = 200;
+const SPACES = 6;
+/** So few are in each space, and so little is in each purse, that the outcome often hangs on the order. */
+const MEMBERS_OF_SPACES = 8;
+const CREDITS_EACH = 1_000;
+const ADMIN = 3;
+const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
+
+export class Crowd {
+  #courier;
+  #random;
+  #replayable = [];
+  #posts = [];
+  #isRotating = false;
+
+  constructor(courier, random) {
+    this.#courier = courier;
+    this.#random = random;
+  }
+
+  async gather(council) {
+    const perform = (member, operation) => this.#courier.perform(member, operation);
+    const stewardKeys = keyPair();
+    const steward = { account: await council.appointSteward(stewardKeys.key), keys: stewardKeys, nextNumber: 0 };
+    await council.decide(() => changes.issue(steward.account, (MEMBERS + 1) * CREDITS_EACH));
+    const enrol = async () => {
+      const keys = keyPair();
+      const account = (await perform(steward, operations.enrol(keys.key))).created - 1;
+      await perform(steward, operations.transfer(account, CREDITS_EACH));
+      return { account, keys, nextNumber: 0 };
+    };
+    [this.rotator, ...this.members] = await Promise.all(Array.from({ length: MEMBERS + 1 }, enrol));
+    const create = async (_, index) => (await perform(this.members[index], operations.createSpace(`Space ${index}`, index % 3 > 0))).created - 1;
+    this.spaces = await Promise.all(Array.from({ length: SPACES }, create));
+    this.moves = Object.entries({
+      pay: 50, payThroughSeveralNodes: 5, payWithoutRetrying: 5, payInHaste: 4, spendOneNumberTwice: 4, spendOnePurseTwice: 3,
+      replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1,
+    }).flatMap(([move, weight]) => Array(weight).fill(move));
+  }
+
+  act() {
+    this[this.#random.pick(this.moves)]();
+  }
+
+  /** Gives the receipt of an action that is signed now. */
+  probe() {
+    return this.#courier.perform(this.#anyone(), this.#anyTransfer());
+  }
+
+  anyRecord() {
+    if (this.#random.chance(0.8)) return ['accounts', (this.#random.chance(0.5) ? this.#anyone() : this.#sociable()).account];
+    return this.#random.chance(0.5) ? ['spaces', this.#anySpace()] : ['posts', this.#random.below(this.#posts.length + 10)];
+  }
+
+  anyOldAction() {
+    return this.#random.pick(this.#replayable);
+  }
+
+  async pay() {
+    const action = this.#payment();
+    await this.#courier.deliver(action);
+    if (this.#random.chance(0.1)) this.#replayable.push(action);
+  }
+
+  payThroughSeveralNodes() {
+    const action = this.#payment();
+    for (let copy = 0; copy < 3; copy++) this.#courier.deliver(action);
+  }
+
+  payWithoutRetrying() {
+    this.#courier.sendOnce(this.#payment());
+  }
+
+  payInHaste() {
+    this.#courier.deliver(this.#payment({ expiry: now() + this.#random.between(-200, 800) }));
+  }
+
+  spendOneNumberTwice() {
+    const member = this.#anyone();
+    const number = member.nextNumber++;
+    for (let rival = 0; rival < 2; rival++) this.#courier.deliver(this.#courier.sign(member, this.#anyTransfer(), { number }));
+  }
+
+  spendOnePurseTwice() {
+    const member = this.#anyone();
+    for (let rival = 0; rival < 2; rival++) this.#deliver(member, operations.transfer(this.#anyone().account, 0.7 * CREDITS_EACH));
+  }
+
+  replay() {
+    const action = this.anyOldAction();
+    if (action) this.#courier.client.submit(this.#courier.anyNode(), action);
+  }
+
+  /** Each has a free number, so that only its flaw stands in its way. */
+  forge() {
+    const altered = (action, encoded) => ({ ...action, encoded, id: sha256(encoded) });
+    const forgeries = {
+      'a flipped bit': (action = this.#payment()) => altered(action, withBitFlipped(action.encoded, this.#random.below(512))),
+      'another amount': (action = this.#payment()) => altered(action, withBitFlipped(action.encoded, 512 + 1)),
+      'S + L': (action = this.#payment()) => altered(action, withGroupOrderAdded(action.encoded)),
+      "another member's key": () => this.#payment({ keys: this.rotator.keys }),
+      'another network with the same tag': () => this.#payment({ network: this.#courier.client.trust.network.slice(0, 8).padEnd(64, '0') }),
+    };
+    const [flaw, forgery] = this.#random.pick(Object.entries(forgeries));
+    this.#courier.sendOnce(forgery(), flaw);
+  }
+
+  raceForRoles() {
+    const [space, one, other] = [this.#anySpace(), this.#sociable(), this.#sociable()];
+    const role = this.#random.between(1, ADMIN);
+    this.#deliver(one, operations.setRole(space, other.account, role));
+    this.#deliver(other, operations.setRole(space, one.account, role));
+  }
+
+  comeAndGo() {
+    const space = this.#anySpace();
+    const invite = operations.invite(space, this.#sociable().account);
+    this.#deliver(this.#sociable(), this.#random.pick([invite, operations.join(space), operations.join(space), operations.leave(space)]));
+  }
+
+  async post() {
+    const author = this.#sociable();
+    const body = Buffer.alloc(this.#random.chance(0.02) ? 16_384 : this.#random.between(1, 300), `${now()}`);
+    const { created } = await this.#deliver(author, operations.post(this.#anySpace(), body));
+    if (created > 0) this.#posts.push({ post: created - 1, author });
+  }
+
+  erase() {
+    const { post = 0, author = this.#anyone() } = this.#random.pick(this.#posts) ?? {};
+    this.#deliver(this.#random.chance(0.8) ? author : this.#sociable(), operations.erase(post));
+  }
+
+  /** A payment by the old key races the rotation, and another follows it. */
+  async rotateKey() {
+    if (this.#isRotating) return;
+    this.#isRotating = true;
+    const [oldKeys, newKeys] = [this.rotator.keys, keyPair()];
+    const rotation = this.#courier.perform(this.rotator, operations.rotateKey(newKeys.key));
+    this.#courier.sendOnce(this.#courier.sign(this.rotator, this.#anyTransfer()));
+    await rotation;
+    this.rotator.keys = newKeys;
+    this.#courier.sendOnce(this.#courier.sign(this.rotator, this.#anyTransfer(), { keys: oldKeys }), 'a retired key');
+    this.#isRotating = false;
+  }
+
+  #deliver(member, operation) {
+    return this.#courier.deliver(this.#courier.sign(member, operation));
+  }
+
+  #payment(otherwise) {
+    return this.#courier.sign(this.#anyone(), this.#anyTransfer(), otherwise);
+  }
+
+  #anyTransfer() {
+    return operations.transfer(this.#anyone().account, this.#random.between(1, CREDITS_EACH / 4));
+  }
+
+  #anyone() {
+    return this.#random.pick(this.members);
+  }
+
+  #sociable() {
+    return this.members[this.#random.below(MEMBERS_OF_SPACES)];
+  }
+
+  #anySpace() {
+    return this.#random.pick(this.spaces);
+  }
+}
+
+/** Bits count from the end, where the signature is. */
+function withBitFlipped(encoded, bit) {
+  const copy = Buffer.from(encoded);
+  copy[copy.length - 1 - (bit >> 3)] ^= 1 << bit % 8;
+  return copy;
+}
+
+/** The same signature in a second form, which a careless verifier would take. */
+function withGroupOrderAdded(encoded) {
+  const scalar = BigInt('0x' + Buffer.from(encoded.subarray(-32)).reverse().toString('hex')) + GROUP_ORDER;
+  return join(encoded.subarray(0, -32), fromHex(scalar.toString(16).padStart(64, '0')).reverse());
+}

@@ -1,0 +1,119 @@
+// Keeps the clients at work on a network, and takes stock at the end.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Trust } from '../protocol/trust.js';
+import { Random } from '../random.js';
+import { Client } from './client.js';
+import { Council } from './council.js';
+import { Courier, within } from './courier.js';
+import { Crowd } from './crowd.js';
+import { now } from './log.js';
+
+/** The design gives a node that comes back two minutes. Nothing else may take longer. */
+const DEADLINE_MILLIS = 120_000;
+const TICK_MILLIS = 20;
+const POLL_MILLIS = 250;
+/** While the network stands still, this many seconds' worth of actions pile up, and no more. */
+const BACKLOG_SECONDS = 10;
+const READS_PER_ACTION = 0.3;
+
+export class Recorder {
+  #isLoading = false;
+  #random;
+
+  constructor({ genesis, addresses, operatorKeys }, log, seed) {
+    this.log = log;
+    this.#random = new Random(seed, 'load');
+    this.client = new Client(addresses, new Trust(genesis), log);
+    this.courier = new Courier(this.client, this.#random);
+    this.council = new Council(this.courier, operatorKeys);
+    this.crowd = new Crowd(this.courier, this.#random);
+  }
+
+  async start(movesPerSecond) {
+    this.log.announce('network', { id: this.client.trust.network, nodes: this.client.nodes.length });
+    await this.expect('the members are enrolled', this.crowd.gather(this.council));
+    this.log.announce('loading', { movesPerSecond });
+    this.#isLoading = true;
+    this.#load(movesPerSecond);
+    this.#followBlocks();
+    this.#compareNodes();
+  }
+
+  /** Waits for what must happen in time. If it does not, the record says so and the run is over. */
+  async expect(what, promise) {
+    const started = now();
+    const isMet = (await within(DEADLINE_MILLIS, promise.then(() => true))) ?? false;
+    this.log.announce('expected', { what, isMet, millis: now() - started });
+    if (!isMet) throw new Error(`in vain: ${what}`);
+  }
+
+  /** Until the node says that it takes full part, and proves that it has all that the clients had seen. */
+  async untilWell(node) {
+    const { position } = this.client.highest;
+    for (; ; await sleep(POLL_MILLIS)) {
+      const { phase, reason } = await this.client.status(node);
+      if (phase === 'serving' && reason === '' && (await this.client.read(node, 'governance', 0, position)).position >= position) return;
+    }
+  }
+
+  /** With every fault healed: all that is open must settle, and every node must show the same past and present. */
+  async finish() {
+    const { client, courier, crowd } = this;
+    this.#isLoading = false;
+    await this.expect('every action is settled', until(() => courier.unsettled === 0));
+    await this.expect('a last action gets its receipt', crowd.probe().then(({ block }) => this.log.add('last', { block })));
+    await this.expect('every node serves', Promise.all(client.nodes.map((node) => this.untilWell(node))));
+    await Promise.all(client.nodes.flatMap((node) => crowd.members.map(({ account }) => client.read(node, 'accounts', account))));
+    await this.expect('the blocks are fetched again', this.#fetchBlocks(1, client.highest.height));
+  }
+
+  async #load(movesPerSecond) {
+    for (let last = now(), due = 0; this.#isLoading; await sleep(TICK_MILLIS)) {
+      due += (Math.min(now() - last, 1_000) * movesPerSecond) / 1_000;
+      last = now();
+      for (; due >= 1; due--) {
+        if (this.courier.unsettled < BACKLOG_SECONDS * movesPerSecond) this.crowd.act();
+        else if (this.#random.chance(0.05)) this.crowd.payWithoutRetrying();
+        if (this.#random.chance(READS_PER_ACTION)) this.#look();
+      }
+    }
+  }
+
+  /** Most reads demand all that any client has seen. Some demand nothing, to see what a node offers unasked. */
+  #look() {
+    const node = this.courier.anyNode();
+    const old = this.crowd.anyOldAction();
+    if (old && this.#random.chance(0.1)) this.client.fetchReceipt(node, old.id);
+    else this.client.read(node, ...this.crowd.anyRecord(), this.#random.chance(0.7) ? this.client.highest.position : 0);
+  }
+
+  /** Nodes may prune their blocks, so the order is collected as it grows. */
+  async #followBlocks() {
+    for (let height = 1; this.#isLoading; await sleep(POLL_MILLIS)) {
+      height += (await within(2_000, this.client.blocks(this.courier.anyNode(), height)))?.count ?? 0;
+    }
+  }
+
+  async #fetchBlocks(fromHeight, toHeight) {
+    for (let height = fromHeight; height <= toHeight; ) {
+      const answers = await Promise.all(this.client.nodes.map((node) => this.client.blocks(node, height)));
+      const counts = answers.map(({ count }) => count).filter((count) => count > 0);
+      height += counts.length > 0 ? Math.min(...counts) : 1;
+    }
+  }
+
+  async #compareNodes() {
+    for (; this.#isLoading; await sleep(POLL_MILLIS)) {
+      const { position } = this.client.highest;
+      const positions = [position, this.#random.between(Math.max(1, position - 2_000), position), this.#random.between(1, position)];
+      for (const node of this.client.nodes) {
+        this.client.status(node);
+        positions.forEach((each) => this.client.stateHash(node, each));
+      }
+    }
+  }
+}
+
+async function until(condition) {
+  while (!condition()) await sleep(POLL_MILLIS);
+}
