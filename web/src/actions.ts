@@ -1,0 +1,83 @@
+/** What members sign, and what can come of it (PROTOCOL.md, section 3). */
+import { Seat } from "./blocks.ts";
+import { BlsSignature, hash, Key, Signature, type SigningKey } from "./crypto.ts";
+import { bytes, choice, concat, type Decoded, fixed, flag, octet, plusOne, record, text, union, varint, where } from "./wire.ts";
+
+export const MAX_SPACE_NAME_BYTES = 100;
+export const MAX_POST_BYTES = 16_384;
+const VERSION = 1;
+
+export const ROLES = ["invited", "member", "moderator", "admin"] as const;
+export type Role = (typeof ROLES)[number];
+
+const amount = where(varint, (credits) => credits >= 1n, "an amount must be at least 1");
+const candidate = { seat: Seat, possession: BlsSignature };
+
+export const Change = union({
+  admit: [1, candidate],
+  remove: [2, { seatId: varint }],
+  replace: [3, candidate],
+  issue: [4, { recipient: varint, amount }],
+});
+
+const spaceName = where(
+  text,
+  (name) => new TextEncoder().encode(name).length <= MAX_SPACE_NAME_BYTES,
+  `a space's name may take at most ${MAX_SPACE_NAME_BYTES} bytes`,
+);
+const postBody = where(bytes, (body) => body.length >= 1 && body.length <= MAX_POST_BYTES, `a post must take 1 to ${MAX_POST_BYTES} bytes`);
+const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
+
+export const Operation = union({
+  transfer: [1, { recipient: varint, amount }],
+  enrol: [2, { key: Key }],
+  rotateKey: [3, { key: Key }],
+  createSpace: [4, { name: spaceName, open: flag }],
+  invite: [5, { space: varint, member: varint }],
+  join: [6, { space: varint }],
+  leave: [7, { space: varint }],
+  setRole: [8, { space: varint, member: varint, role: grantedRole }],
+  post: [9, { space: varint, body: postBody }],
+  erase: [10, { post: varint }],
+  appointSteward: [11, { key: Key }],
+  propose: [12, { change: Change }],
+  approve: [13, { proposal: varint }],
+  enact: [14, { proposal: varint }],
+});
+export type Operation = Decoded<typeof Operation>;
+
+const signedFields = {
+  version: where(octet, (version) => version === VERSION, "the action's version is unknown"),
+  networkTag: fixed(4),
+  signer: varint,
+  key: Key,
+  number: where(varint, (number) => number < 2n ** 62n, "the action's number is too large"),
+  expiry: varint,
+  operation: Operation,
+};
+const Unsigned = record(signedFields);
+
+export const Action = record({ ...signedFields, signature: Signature });
+export type Action = Decoded<typeof Action>;
+
+export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation">;
+
+export async function signAction(network: Uint8Array, key: SigningKey, intention: Intention): Promise<Action> {
+  const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention };
+  const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(unsigned)));
+  return { ...unsigned, signature };
+}
+
+export const actionId = (action: Action) => hash(Action.encode(action));
+
+export const VERDICTS = [
+  "done", "no such account", "no such space", "no such post", "insufficient funds", "not a steward", "not invited",
+  "already in space", "not in space", "not an admin", "not a moderator", "last admin", "too many spaces",
+  "too many invitations", "not the author", "already erased", "not an operator", "key held by roster",
+  "no such proposal", "approvals lacking", "too few seats", "too many seats", "no such seat", "seat taken",
+  "key in use", "key disgraced", "possession unproved", "supply overflow",
+] as const;
+export type Verdict = (typeof VERDICTS)[number];
+
+export const Outcome = record({ verdict: choice(VERDICTS), created: plusOne });
+export type Outcome = Decoded<typeof Outcome>;

@@ -1,0 +1,75 @@
+/** Rosters and block headers (PROTOCOL.md, section 4). */
+import { BlsKey, BlsSignature, Hash, hash, Key, labelledHash } from "./crypto.ts";
+import { bytes, type Decoded, flag, list, optional, plusOne, record, text, varint, where } from "./wire.ts";
+
+const MAX_SEATS = 2048;
+
+export const Seat = record({ id: varint, nodeKey: Key, blockKey: BlsKey, operatorKey: Key, address: text });
+export type Seat = Decoded<typeof Seat>;
+
+export const Roster = record({
+  epoch: varint,
+  seats: where(list(Seat), (seats) => seats.length >= 1 && seats.length <= MAX_SEATS, "a roster's size is out of range"),
+});
+export type Roster = Decoded<typeof Roster>;
+
+export const Genesis = record({
+  name: text,
+  roster: Roster,
+  time: varint,
+  suspends: flag,
+  gatherMillis: varint,
+  intervalMillis: varint,
+  stateRoot: Hash,
+});
+export type Genesis = Decoded<typeof Genesis>;
+
+export const Header = record({
+  height: varint,
+  epoch: varint,
+  round: plusOne,
+  position: varint,
+  actionCount: varint,
+  time: varint,
+  previous: Hash,
+  actionsRoot: Hash,
+  bodyHash: Hash,
+  stateRoot: Hash,
+  eventsHash: Hash,
+  nextRoster: optional(Hash),
+});
+export type Header = Decoded<typeof Header>;
+
+export const Certificate = record({
+  signers: where(bytes, (signers) => signers.at(-1) !== 0, "the signers are padded"),
+  signature: BlsSignature,
+});
+export type Certificate = Decoded<typeof Certificate>;
+
+export const CertifiedHeader = record({ header: Header, certificate: Certificate });
+export type CertifiedHeader = Decoded<typeof CertifiedHeader>;
+
+export const EpochChange = record({ last: CertifiedHeader, next: Roster });
+export type EpochChange = Decoded<typeof EpochChange>;
+
+export const Anchor = record({ header: Header, certificate: optional(Certificate) });
+export type Anchor = Decoded<typeof Anchor>;
+
+export const networkId = (genesis: Genesis) => labelledHash("commons/genesis/1", Genesis.encode(genesis));
+export const rosterHash = (roster: Roster) => labelledHash("commons/roster/1", Roster.encode(roster));
+export const blockHash = (network: Uint8Array, header: Header) => labelledHash("commons/block/1", network, Header.encode(header));
+
+export const supermajority = (seats: number) => Math.floor((2 * seats) / 3) + 1;
+
+/** The places in the roster's list, not the ids, of the seats that a certificate claims. */
+export function signerIndices({ signers }: Certificate): number[] {
+  const bits = [0, 1, 2, 3, 4, 5, 6, 7];
+  return [...signers].flatMap((byte, index) => bits.filter((bit) => byte & (1 << bit)).map((bit) => 8 * index + bit));
+}
+
+export function genesisHeader({ time, stateRoot }: Genesis): Header {
+  const zeros = new Uint8Array(32);
+  const counts = { height: 0n, epoch: 0n, round: undefined, position: 0n, actionCount: 0n };
+  const hashes = { previous: zeros, actionsRoot: hash(), bodyHash: zeros, eventsHash: zeros, nextRoster: undefined };
+  return { ...counts, time, stateRoot, ...hashes };
+}

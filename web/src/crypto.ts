@@ -1,0 +1,96 @@
+/** Hashes, members' keys, nodes' aggregate signatures and Merkle paths (PROTOCOL.md, section 2). */
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concat, equal, fixed, fromHex, list, text, toHex } from "./wire.ts";
+
+export const Hash = fixed(32);
+export const Key = fixed(32);
+export const Signature = fixed(64);
+export const BlsKey = fixed(96);
+export const BlsSignature = fixed(48);
+export const Path = list(Hash);
+
+export function hash(...parts: Uint8Array[]): Uint8Array {
+  return sha256(concat(...parts));
+}
+
+/** The label says what the bytes are, so that one kind of thing can never pass for another. */
+export function labelledHash(label: string, ...parts: Uint8Array[]): Uint8Array {
+  return hash(text.encode(label), ...parts);
+}
+
+/** Whether `leaf` is number `index` of the `size` leaves of the RFC 6962 tree with this root. */
+export function included(leaf: Uint8Array, index: bigint, size: bigint, path: readonly Uint8Array[], root: Uint8Array): boolean {
+  if (index < 0n || index >= size) return false;
+  let reached = hash(Uint8Array.of(0), leaf);
+  let used = 0;
+  for (let at = index, last = size - 1n; last > 0n; at /= 2n, last /= 2n) {
+    const isRight = at % 2n === 1n;
+    if (!isRight && at === last) continue;
+    const sibling = path[used++];
+    if (!sibling) return false;
+    reached = isRight ? hash(Uint8Array.of(1), sibling, reached) : hash(Uint8Array.of(1), reached, sibling);
+  }
+  return used === path.length && equal(reached, root);
+}
+
+const PKCS8_SEED_PREFIX = fromHex("302e020100300506032b657004220420");
+
+export class SigningKey {
+  readonly publicKey: Uint8Array;
+  readonly #seed: Uint8Array;
+  readonly #native: Promise<CryptoKey | undefined> | undefined;
+
+  constructor(seed: Uint8Array) {
+    this.publicKey = ed25519.getPublicKey(seed);
+    this.#seed = seed;
+    // Browsers offer WebCrypto only to secure pages, and older ones lack Ed25519.
+    this.#native = crypto.subtle
+      ?.importKey("pkcs8", Uint8Array.from(concat(PKCS8_SEED_PREFIX, seed)), "Ed25519", false, ["sign"])
+      .catch(() => undefined);
+  }
+
+  static generate(): SigningKey {
+    return new SigningKey(crypto.getRandomValues(new Uint8Array(32)));
+  }
+
+  revealSeed(): Uint8Array {
+    return this.#seed.slice();
+  }
+
+  async sign(message: Uint8Array): Promise<Uint8Array> {
+    const native = await this.#native;
+    if (!native) return ed25519.sign(message, this.#seed);
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", native, Uint8Array.from(message)));
+  }
+}
+
+const BLS_CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const KEYS_BETWEEN_PAUSES = 16;
+const { G2, shortSignatures } = bls12_381;
+
+/** The nodes' block keys. Unpacking one takes milliseconds, so each is unpacked once, for all epochs. */
+export class BlockKeys {
+  readonly #points = new Map<string, typeof G2.Point.BASE>();
+
+  /** Unpacks keys ahead of their use, with pauses in which a page can respond. */
+  async load(keys: readonly Uint8Array[]): Promise<void> {
+    for (const key of keys.filter((each) => !this.#points.has(toHex(each)))) {
+      this.#point(key);
+      if (this.#points.size % KEYS_BETWEEN_PAUSES === 0) await new Promise((resume) => setTimeout(resume));
+    }
+  }
+
+  /** Adding keys up is safe only because the network checked each one's proof of possession before seating it. */
+  signed(keys: readonly Uint8Array[], message: Uint8Array, signature: Uint8Array): boolean {
+    const sum = keys.reduce((total, key) => total.add(this.#point(key)), G2.Point.ZERO);
+    return !sum.is0() && shortSignatures.verify(signature, shortSignatures.hash(message, BLS_CIPHERSUITE), sum);
+  }
+
+  #point(key: Uint8Array) {
+    const point = this.#points.get(toHex(key)) ?? G2.Point.fromBytes(key);
+    this.#points.set(toHex(key), point);
+    return point;
+  }
+}

@@ -1,0 +1,35 @@
+/** What a client and a node say to each other (PROTOCOL.md, section 7). */
+import { Anchor, EpochChange, Genesis } from "./blocks.ts";
+import { Question, StateProof } from "./queries.ts";
+import { Inclusion } from "./receipts.ts";
+import { bytes, choice, type Decoded, record, text, union, varint } from "./wire.ts";
+
+export const Request = union({
+  submit: [1, { action: bytes }],
+  read: [3, { question: Question, minPosition: varint }],
+});
+export type Request = Decoded<typeof Request>;
+
+export const TaggedRequest = record({ tag: varint, request: Request });
+
+export const PROBLEMS = [
+  "malformed", "too-large", "wrong-network", "bad-signature", "wrong-key", "expired", "already-used", "not-found",
+  "too-many", "overloaded", "not-ready", "behind", "outcome-unknown",
+] as const;
+export type ProblemName = (typeof PROBLEMS)[number];
+
+export const Reply = union({
+  problem: [0, { name: choice(PROBLEMS), detail: text }],
+  receipt: [1, { inclusion: Inclusion }],
+  closed: [2, { proof: StateProof }],
+  value: [3, { proof: StateProof }],
+});
+export type Reply = Decoded<typeof Reply>;
+
+export const Frame = union({
+  genesis: [1, { genesis: Genesis }],
+  nextEpoch: [2, { change: EpochChange }],
+  at: [3, { anchor: Anchor }],
+  reply: [4, { tag: varint, reply: Reply }],
+});
+export type Frame = Decoded<typeof Frame>;

@@ -1,0 +1,16 @@
+export { Action, actionId, MAX_POST_BYTES, Operation, type Outcome, type Role, signAction, type Verdict } from "./actions.ts";
+export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
+export { Client, type ClientOptions } from "./client.ts";
+export { SigningKey } from "./crypto.ts";
+export { pause, type Trying } from "./failover.ts";
+export { feed, type StatementPage, statement } from "./history.ts";
+export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
+export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
+export { nodeAddress } from "./node.ts";
+export { type Query, queries, type Reading } from "./queries.ts";
+export { type Entry, Receipt } from "./receipts.ts";
+export { ActionClosed, NoAnswer, type Reason, Setback } from "./setback.ts";
+export type { Account, Governance, Space, WholePost } from "./state.ts";
+export { type Check, Unproved } from "./unproved.ts";
+export { Verifier } from "./verifier.ts";
+export { decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

@@ -1,0 +1,99 @@
+import type { Anchor } from "./blocks.ts";
+import { Frame, type Reply, type Request, TaggedRequest } from "./frames.ts";
+import { Setback } from "./setback.ts";
+import { prove } from "./unproved.ts";
+import type { Verifier } from "./verifier.ts";
+import { concat, Reader } from "./wire.ts";
+
+/** Room for a thousand rosters of 300 seats. A lying node could otherwise send for ever. */
+const MAX_RESPONSE_BYTES = 64 << 20;
+const MAX_EVENT_CHARACTERS = 1 << 20;
+
+/** A reply and the block that it claims to reflect. Neither has been checked yet. */
+export interface Claim {
+  readonly reply: Exclude<Reply, { kind: "problem" }>;
+  readonly anchor: Anchor;
+}
+
+/** One node's HTTP API. Nothing here tries twice, or believes anything. */
+export class NodeLink {
+  constructor(readonly address: string, private readonly verifier: Verifier) {}
+
+  /** One claim for each request, in their order. Rosters that come along go to the verifier. */
+  async ask(requests: readonly Request[], signal: AbortSignal): Promise<Claim[]> {
+    const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}`, {
+      method: "POST",
+      headers: { "content-type": "application/octet-stream" },
+      body: Uint8Array.from(concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request })))),
+      signal,
+    });
+    const claims = new Map<bigint, Claim>();
+    let anchor: Anchor | undefined;
+    for (const reader = new Reader(await wholeBody(response)); reader.remaining > 0; ) {
+      signal.throwIfAborted();
+      const frame = Frame.read(reader);
+      if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
+      else if (frame.kind === "nextEpoch") await this.#learn(frame);
+      else if (frame.kind === "at") anchor = frame.anchor;
+      else if (frame.reply.kind === "problem") throw new Setback(this.address, frame.reply.name, frame.reply.detail);
+      else if (anchor) claims.set(frame.tag, { reply: frame.reply, anchor });
+    }
+    return requests.map((_, tag) => {
+      const claim = claims.get(BigInt(tag));
+      prove(claim, "reply", "a request was left without a reply");
+      return claim;
+    });
+  }
+
+  async json<T>(path: string, signal: AbortSignal): Promise<T> {
+    return JSON.parse(new TextDecoder().decode(await wholeBody(await this.#fetch(path, { signal }))));
+  }
+
+  /** The data of each server-sent event, until the node hangs up. */
+  async *events(path: string, signal: AbortSignal): AsyncGenerator<string> {
+    const decoder = new TextDecoder();
+    let unfinished = "";
+    for await (const chunk of chunksOf(await this.#fetch(path, { signal }))) {
+      const lines = (unfinished + decoder.decode(chunk, { stream: true })).split("\n");
+      unfinished = lines.pop() ?? "";
+      prove(unfinished.length <= MAX_EVENT_CHARACTERS, "reply", "an event has no end");
+      yield* lines.filter((line) => line.startsWith("data:")).map((line) => line.slice("data:".length));
+    }
+  }
+
+  /** Known epochs are skipped, or a node could keep us checking their signatures. */
+  async #learn({ change }: Frame & { kind: "nextEpoch" }): Promise<void> {
+    if (change.next.epoch >= this.verifier.knownRosters) await this.verifier.learnEpoch(change);
+  }
+
+  async #fetch(path: string, options: RequestInit): Promise<Response> {
+    const response = await fetch(this.address + path, { ...options, redirect: "error" });
+    if (response.ok) return response;
+    throw Setback.ofResponse(this.address, response.status, new TextDecoder().decode(await wholeBody(response)));
+  }
+}
+
+async function* chunksOf(response: Response): AsyncGenerator<Uint8Array> {
+  const reader = response.body?.getReader();
+  try {
+    for (let next = await reader?.read(); next?.value; next = await reader?.read()) yield next.value;
+  } finally {
+    reader?.cancel().catch(() => {});
+  }
+}
+
+async function wholeBody(response: Response): Promise<Uint8Array> {
+  const chunks = [];
+  let length = 0;
+  for await (const chunk of chunksOf(response)) {
+    length += chunk.length;
+    prove(length <= MAX_RESPONSE_BYTES, "reply", "the answer has no end");
+    chunks.push(chunk);
+  }
+  return concat(...chunks);
+}
+
+/** Accepts `host:port` as well as a URL. */
+export function nodeAddress(written: string): string {
+  return new URL(/^https?:\/\//.test(written) ? written : `http://${written}`).href.replace(/\/$/, "");
+}

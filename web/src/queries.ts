@@ -1,0 +1,99 @@
+/** What can be asked of the state, and how each answer is checked against the question (PROTOCOL.md, section 6). */
+import type { Header } from "./blocks.ts";
+import { Hash, hash, included, labelledHash, Path } from "./crypto.ts";
+import { Account, Governance, Post, Space, type WholePost } from "./state.ts";
+import { prove } from "./unproved.ts";
+import { bytes, type Codec, type Decoded, decode, equal, list, record, union, varint } from "./wire.ts";
+
+const Extent = record({ count: varint, root: Hash });
+const Summary = record({ accounts: Extent, spaces: Extent, posts: Extent, governance: Extent });
+type Summary = Decoded<typeof Summary>;
+
+export const StateProof = record({ summary: Summary, leaves: list(record({ record: bytes, path: Path })), body: bytes });
+export type StateProof = Decoded<typeof StateProof>;
+
+export const Question = union({
+  account: [1, { number: varint }],
+  space: [2, { number: varint }],
+  post: [3, { number: varint }],
+  newestPost: [4, { number: varint }],
+  governance: [5, {}],
+});
+
+export interface Query<T> {
+  readonly question: Decoded<typeof Question>;
+  answer(leaves: Leaves): T;
+}
+
+/** A value that was true at a position. `undefined` is proved too: there was no such record. */
+export interface Reading<T> {
+  readonly value: T;
+  readonly position: bigint;
+  readonly time: bigint;
+  readonly accountCount: bigint;
+}
+
+export const queries = {
+  account: (number: bigint): Query<Account | undefined> => ({
+    question: { kind: "account", number },
+    answer: (leaves) => leaves.lookUp("accounts", number, Account),
+  }),
+  space: (number: bigint): Query<Space | undefined> => ({
+    question: { kind: "space", number },
+    answer: (leaves) => leaves.lookUp("spaces", number, Space),
+  }),
+  post: (number: bigint): Query<WholePost | undefined> => ({
+    question: { kind: "post", number },
+    answer: (leaves) => leaves.post(number),
+  }),
+  newestPost: (space: bigint): Query<WholePost | undefined> => ({
+    question: { kind: "newestPost", number: space },
+    answer(leaves) {
+      const newest = leaves.lookUp("spaces", space, Space)?.newestPost;
+      return newest === undefined ? undefined : leaves.post(newest);
+    },
+  }),
+  governance: (): Query<Governance | undefined> => ({
+    question: { kind: "governance" },
+    answer: (leaves) => leaves.lookUp("governance", 0n, Governance),
+  }),
+};
+
+/** The caller has checked that the header holds. */
+export function openProof<T>(query: Query<T>, proof: StateProof, header: Header): Reading<T> {
+  const stateRoot = labelledHash("commons/state/1", Summary.encode(proof.summary));
+  prove(equal(stateRoot, header.stateRoot), "state", "the answer is not from the state that the nodes signed");
+  const leaves = new Leaves(proof);
+  const value = query.answer(leaves);
+  leaves.requireSpent();
+  return { value, position: header.position, time: header.time, accountCount: proof.summary.accounts.count };
+}
+
+/** Hands out a proof's records one by one, each only after checking that it is the one that was asked for. */
+class Leaves {
+  #taken = 0;
+  #bodyTaken = false;
+
+  constructor(private readonly proof: StateProof) {}
+
+  lookUp<T>(array: keyof Summary, number: bigint, codec: Codec<T>): T | undefined {
+    const { count, root } = this.proof.summary[array];
+    if (number >= count) return undefined;
+    const leaf = this.proof.leaves[this.#taken++];
+    prove(leaf && included(leaf.record, number, count, leaf.path, root), "path", "the record is not in the signed state");
+    return decode(codec, leaf.record);
+  }
+
+  post(number: bigint): WholePost | undefined {
+    const post = this.lookUp("posts", number, Post);
+    if (!post?.bodyHash) return post && { ...post, number, body: undefined };
+    prove(equal(hash(this.proof.body), post.bodyHash), "body", "the post's words have been changed");
+    this.#bodyTaken = true;
+    return { ...post, number, body: this.proof.body };
+  }
+
+  requireSpent(): void {
+    prove(this.#taken === this.proof.leaves.length, "path", "the answer holds records that were not asked for");
+    prove(this.#bodyTaken || this.proof.body.length === 0, "body", "the answer holds words that belong to no post");
+  }
+}

@@ -1,0 +1,26 @@
+/** Receipts, and the files that carry them (PROTOCOL.md, section 5). */
+import { Action, Outcome } from "./actions.ts";
+import { CertifiedHeader, EpochChange, Genesis } from "./blocks.ts";
+import { Hash, Path } from "./crypto.ts";
+import { bytes, type Decoded, decode, list, mapped, record, text, varint, where } from "./wire.ts";
+
+export const Inclusion = record({ actionId: Hash, position: varint, outcome: Outcome, path: Path });
+
+export const Receipt = record({ inclusion: Inclusion, block: CertifiedHeader });
+export type Receipt = Decoded<typeof Receipt>;
+
+/** An action with the proof of its position and its outcome. */
+export interface Entry {
+  readonly action: Action;
+  readonly receipt: Receipt;
+}
+
+export const RECEIPT_FILE_LABEL = "commons/receipt/1";
+
+export const ReceiptFile = record({
+  label: where(text, (label) => label === RECEIPT_FILE_LABEL, "it does not begin as a receipt does"),
+  genesis: Genesis,
+  changes: list(EpochChange),
+  action: mapped(bytes, (wire) => decode(Action, wire), Action.encode),
+  receipt: Receipt,
+});

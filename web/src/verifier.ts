@@ -1,0 +1,114 @@
+import { type Action, actionId, Outcome } from "./actions.ts";
+import { type Anchor, blockHash, CertifiedHeader, type EpochChange, type Genesis, genesisHeader, Header, networkId, type Roster, rosterHash, signerIndices, supermajority } from "./blocks.ts";
+import { BlockKeys, included } from "./crypto.ts";
+import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
+import { type Entry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "./receipts.ts";
+import { prove } from "./unproved.ts";
+import { concat, decode, equal, toHex } from "./wire.ts";
+
+const MAX_REMEMBERED_HEADERS = 1024;
+
+/** Starts from the network id alone, and believes only what follows from it. It never touches the network. */
+export class Verifier {
+  #genesis: Genesis | undefined;
+  readonly #changes: EpochChange[] = [];
+  readonly #keys = new BlockKeys();
+  /** By header and certificate together, so that a spoiled certificate cannot ride on a good one. */
+  readonly #checked = new Set<string>();
+
+  constructor(readonly network: Uint8Array) {}
+
+  get genesis(): Genesis | undefined {
+    return this.#genesis;
+  }
+
+  get knownRosters(): number {
+    return this.#genesis ? this.#changes.length + 1 : 0;
+  }
+
+  roster(epoch: bigint): Roster {
+    const roster = epoch === 0n ? this.#genesis?.roster : this.#changes[Number(epoch) - 1]?.next;
+    prove(roster, "roster", `nothing shows who the nodes of epoch ${epoch} are`);
+    return roster;
+  }
+
+  async learnGenesis(genesis: Genesis): Promise<void> {
+    prove(equal(networkId(genesis), this.network), "network", "it belongs to another network");
+    this.#genesis = genesis;
+    await this.#loadKeys(genesis.roster);
+  }
+
+  async learnEpoch(change: EpochChange): Promise<void> {
+    const { epoch, nextRoster } = change.last.header;
+    this.checkHeader(change.last);
+    const follows = nextRoster && equal(nextRoster, rosterHash(change.next)) && change.next.epoch === epoch + 1n;
+    prove(follows, "roster", "a new list of nodes is not the one that the old nodes signed");
+    // The header held, so every earlier change is known already.
+    this.#changes[Number(epoch)] ??= change;
+    await this.#loadKeys(change.next);
+  }
+
+  checkHeader(certified: CertifiedHeader): void {
+    const { header, certificate } = certified;
+    const { seats } = this.roster(header.epoch);
+    const end = this.#changes[Number(header.epoch)]?.last.header;
+    prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
+    const name = toHex(CertifiedHeader.encode(certified));
+    if (this.#checked.has(name)) return;
+
+    prove(certificate.signers.length <= Math.ceil(seats.length / 8), "signers", "it names a signer who has no seat");
+    const keys = signerIndices(certificate).map((index) => {
+      const seat = seats[index];
+      prove(seat, "signers", "it names a signer who has no seat");
+      return seat.blockKey;
+    });
+    prove(keys.length >= supermajority(seats.length), "signers", "too few of the nodes signed it");
+    const isSigned = this.#keys.signed(keys, blockHash(this.network, header), certificate.signature);
+    prove(isSigned, "signature", "the nodes' signature does not match it");
+
+    if (this.#checked.size >= MAX_REMEMBERED_HEADERS) this.#checked.clear();
+    this.#checked.add(name);
+  }
+
+  checkReceipt(action: Action, { inclusion, block }: Receipt): void {
+    prove(equal(inclusion.actionId, actionId(action)), "action", "the proof is for a different action");
+    this.checkHeader(block);
+    const { position, actionCount, actionsRoot } = block.header;
+    const leaf = concat(inclusion.actionId, Outcome.encode(inclusion.outcome));
+    const index = inclusion.position - (position - actionCount + 1n);
+    const isIncluded = included(leaf, index, actionCount, inclusion.path, actionsRoot);
+    prove(isIncluded, "path", "the nodes did not sign this outcome at this position");
+  }
+
+  checkAnswer<T>(query: Query<T>, proof: StateProof, { header, certificate }: Anchor, minPosition: bigint): Reading<T> {
+    if (certificate) {
+      this.checkHeader({ header, certificate });
+    } else {
+      const isGenesis = this.#genesis && equal(Header.encode(header), Header.encode(genesisHeader(this.#genesis)));
+      prove(isGenesis, "signers", "no node signed it");
+    }
+    prove(header.position >= minPosition, "position", "the answer is older than one that was seen before");
+    return openProof(query, proof, header);
+  }
+
+  /** Everything in the file is checked, known or not, so that a file that passes here passes for a stranger too. */
+  async checkReceiptFile(contents: Uint8Array): Promise<Entry> {
+    const { genesis, changes, action, receipt } = decode(ReceiptFile, contents);
+    await this.learnGenesis(genesis);
+    const isChain = changes.every((change, epoch) => change.last.header.epoch === BigInt(epoch));
+    prove(isChain && BigInt(changes.length) === receipt.block.header.epoch, "roster", "its lists of nodes do not lead to it");
+    for (const change of changes) await this.learnEpoch(change);
+    this.checkReceipt(action, receipt);
+    return { action, receipt };
+  }
+
+  receiptFile({ action, receipt }: Entry): Uint8Array {
+    this.checkReceipt(action, receipt);
+    const changes = this.#changes.slice(0, Number(receipt.block.header.epoch));
+    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis: this.#genesis as Genesis, changes, action, receipt });
+  }
+
+  #loadKeys(roster: Roster): Promise<void> {
+    return this.#keys.load(roster.seats.map((seat) => seat.blockKey));
+  }
+}

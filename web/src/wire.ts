@@ -1,0 +1,174 @@
+/** The encoding (PROTOCOL.md, section 1). A codec both reads and writes, so that each layout is stated once. */
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+
+export { bytesToHex as toHex, concatBytes as concat, hexToBytes as fromHex };
+
+export const MAX_VARINT = 2n ** 63n - 1n;
+const MAX_VARINT_BYTES = 9;
+
+/** Bytes that are not the one encoding of a value, or a value that has no encoding. */
+export class Malformed extends Error {}
+
+export class Reader {
+  #offset = 0;
+
+  constructor(private readonly bytes: Uint8Array) {}
+
+  get remaining(): number {
+    return this.bytes.length - this.#offset;
+  }
+
+  take(count: number): Uint8Array {
+    require(count <= this.remaining, "it ends too soon");
+    this.#offset += count;
+    return Uint8Array.from(this.bytes.subarray(this.#offset - count, this.#offset));
+  }
+}
+
+export interface Codec<T> {
+  read(reader: Reader): T;
+  encode(value: T): Uint8Array;
+}
+
+export type Decoded<C> = C extends Codec<infer T> ? T : never;
+type Fields = Record<string, Codec<unknown>>;
+type Values<F extends Fields> = { readonly [Name in keyof F]: Decoded<F[Name]> };
+
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const reader = new Reader(bytes);
+  const value = codec.read(reader);
+  require(reader.remaining === 0, "bytes are left over");
+  return value;
+}
+
+export function equal(left: Uint8Array, right: Uint8Array): boolean {
+  return left.length === right.length && left.every((byte, index) => byte === right[index]);
+}
+
+function require(holds: boolean, complaint: string): asserts holds {
+  if (!holds) throw new Malformed(complaint);
+}
+
+/** Narrows a codec to the values that pass a test, in both directions. */
+export function where<T>(codec: Codec<T>, test: (value: T) => boolean, complaint: string): Codec<T> {
+  const checked = (value: T) => {
+    require(test(value), complaint);
+    return value;
+  };
+  return { read: (reader) => checked(codec.read(reader)), encode: (value) => codec.encode(checked(value)) };
+}
+
+export function mapped<W, T>(codec: Codec<W>, fromWire: (wire: W) => T, toWire: (value: T) => W): Codec<T> {
+  return { read: (reader) => fromWire(codec.read(reader)), encode: (value) => codec.encode(toWire(value)) };
+}
+
+export function fixed(length: number): Codec<Uint8Array> {
+  const raw: Codec<Uint8Array> = { read: (reader) => reader.take(length), encode: (value) => value };
+  return where(raw, (value) => value.length === length, `${length} bytes were expected`);
+}
+
+export const octet = mapped(fixed(1), ([byte]) => Number(byte), (value) => Uint8Array.of(value));
+
+/** An octet that stands for the option at that index. */
+export function choice<const T>(options: readonly T[]): Codec<T> {
+  const index = where(octet, (value) => value in options, "a choice is out of range");
+  return mapped(index, (value) => options[value] as T, (value) => options.indexOf(value));
+}
+
+export const flag = choice([false, true]) as Codec<boolean>;
+
+export const varint: Codec<bigint> = {
+  read(reader) {
+    let value = 0n;
+    for (let index = 0; index < MAX_VARINT_BYTES; index++) {
+      const byte = octet.read(reader);
+      value |= BigInt(byte & 0x7f) << BigInt(7 * index);
+      if (byte < 0x80) {
+        require(byte !== 0 || index === 0, "a number is padded");
+        return value;
+      }
+    }
+    throw new Malformed("a number is too long");
+  },
+  encode(value) {
+    require(value >= 0n && value <= MAX_VARINT, "a number is out of range");
+    const septets = [];
+    for (; value >= 0x80n; value >>= 7n) septets.push(Number(value & 0x7fn) | 0x80);
+    return Uint8Array.of(...septets, Number(value));
+  },
+};
+
+/** A number that may be missing: 0 for none, else the number plus 1. */
+export const plusOne = mapped(
+  varint,
+  (wire) => (wire === 0n ? undefined : wire - 1n),
+  (value) => (value === undefined ? 0n : value + 1n),
+);
+
+export const bytes: Codec<Uint8Array> = {
+  read: (reader) => reader.take(Number(varint.read(reader))),
+  encode: (value) => concatBytes(varint.encode(BigInt(value.length)), value),
+};
+
+const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+export const text = mapped(
+  bytes,
+  (wire) => {
+    try {
+      return utf8.decode(wire);
+    } catch {
+      throw new Malformed("a text is not UTF-8");
+    }
+  },
+  (value) => new TextEncoder().encode(value),
+);
+
+/** A count, then that many items. Each takes at least a byte, so a false count runs out of input, not of memory. */
+export function list<T>(item: Codec<T>): Codec<readonly T[]> {
+  return {
+    read(reader) {
+      const items = [];
+      for (let left = varint.read(reader); left > 0n; left--) items.push(item.read(reader));
+      return items;
+    },
+    encode: (items) => concatBytes(varint.encode(BigInt(items.length)), ...items.map(item.encode)),
+  };
+}
+
+export function optional<T>(item: Codec<T>): Codec<T | undefined> {
+  return {
+    read: (reader) => (flag.read(reader) ? item.read(reader) : undefined),
+    encode: (value) => (value === undefined ? flag.encode(false) : concatBytes(flag.encode(true), item.encode(value))),
+  };
+}
+
+/** Fields that follow one another, in the order in which they are written here. */
+export function record<F extends Fields>(fields: F): Codec<Values<F>> {
+  const entries = Object.entries(fields);
+  return {
+    read: (reader) => Object.fromEntries(entries.map(([name, field]) => [name, field.read(reader)])) as Values<F>,
+    encode: (value) => concatBytes(...entries.map(([name, field]) => field.encode(value[name]))),
+  };
+}
+
+type Cases = Record<string, readonly [octet: number, fields: Fields]>;
+type OneOf<C extends Cases> = { [Kind in keyof C]: { readonly kind: Kind } & Values<C[Kind][1]> }[keyof C];
+
+/** An octet that says which case follows, then that case's fields. */
+export function union<const C extends Cases>(cases: C): Codec<OneOf<C>> {
+  const known = Object.entries(cases).map(([kind, [code, fields]]) => ({ kind, code, fields: record(fields) }));
+  return {
+    read(reader) {
+      const code = octet.read(reader);
+      const found = known.find((each) => each.code === code);
+      require(found !== undefined, `the kind ${code} is unknown`);
+      return { kind: found.kind, ...found.fields.read(reader) } as OneOf<C>;
+    },
+    encode(value) {
+      const found = known.find((each) => each.kind === value.kind);
+      require(found !== undefined, `the kind ${String(value.kind)} is unknown`);
+      return concatBytes(octet.encode(found.code), found.fields.encode(value));
+    },
+  };
+}
