@@ -1,7 +1,21 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 import { Seat } from "./blocks.ts";
 import { BlsSignature, hash, Key, Signature, type SigningKey } from "./crypto.ts";
-import { bytes, choice, concat, type Decoded, fixed, flag, octet, plusOne, record, text, union, varint, where } from "./wire.ts";
+import {
+  bytes,
+  choice,
+  concat,
+  type Decoded,
+  fixed,
+  flag,
+  octet,
+  plusOne,
+  record,
+  text,
+  union,
+  varint,
+  where,
+} from "./wire.ts";
 
 export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
@@ -25,7 +39,11 @@ const spaceName = where(
   (name) => new TextEncoder().encode(name).length <= MAX_SPACE_NAME_BYTES,
   `a space's name may take at most ${MAX_SPACE_NAME_BYTES} bytes`,
 );
-const postBody = where(bytes, (body) => body.length >= 1 && body.length <= MAX_POST_BYTES, `a post must take 1 to ${MAX_POST_BYTES} bytes`);
+const postBody = where(
+  bytes,
+  (body) => body.length >= 1 && body.length <= MAX_POST_BYTES,
+  `a post must take 1 to ${MAX_POST_BYTES} bytes`,
+);
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
 
 export const Operation = union({
@@ -71,11 +89,34 @@ export async function signAction(network: Uint8Array, key: SigningKey, intention
 export const actionId = (action: Action) => hash(Action.encode(action));
 
 export const VERDICTS = [
-  "done", "no such account", "no such space", "no such post", "insufficient funds", "not a steward", "not invited",
-  "already in space", "not in space", "not an admin", "not a moderator", "last admin", "too many spaces",
-  "too many invitations", "not the author", "already erased", "not an operator", "key held by roster",
-  "no such proposal", "approvals lacking", "too few seats", "too many seats", "no such seat", "seat taken",
-  "key in use", "key disgraced", "possession unproved", "supply overflow",
+  "done",
+  "no such account",
+  "no such space",
+  "no such post",
+  "insufficient funds",
+  "not a steward",
+  "not invited",
+  "already in space",
+  "not in space",
+  "not an admin",
+  "not a moderator",
+  "last admin",
+  "too many spaces",
+  "too many invitations",
+  "not the author",
+  "already erased",
+  "not an operator",
+  "key held by roster",
+  "no such proposal",
+  "approvals lacking",
+  "too few seats",
+  "too many seats",
+  "no such seat",
+  "seat taken",
+  "key in use",
+  "key disgraced",
+  "possession unproved",
+  "supply overflow",
 ] as const;
 export type Verdict = (typeof VERDICTS)[number];
 

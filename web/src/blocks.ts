@@ -9,7 +9,11 @@ export type Seat = Decoded<typeof Seat>;
 
 export const Roster = record({
   epoch: varint,
-  seats: where(list(Seat), (seats) => seats.length >= 1 && seats.length <= MAX_SEATS, "a roster's size is out of range"),
+  seats: where(
+    list(Seat),
+    (seats) => seats.length >= 1 && seats.length <= MAX_SEATS,
+    "a roster's size is out of range",
+  ),
 });
 export type Roster = Decoded<typeof Roster>;
 
@@ -57,7 +61,8 @@ export type Anchor = Decoded<typeof Anchor>;
 
 export const networkId = (genesis: Genesis) => labelledHash("commons/genesis/1", Genesis.encode(genesis));
 export const rosterHash = (roster: Roster) => labelledHash("commons/roster/1", Roster.encode(roster));
-export const blockHash = (network: Uint8Array, header: Header) => labelledHash("commons/block/1", network, Header.encode(header));
+export const blockHash = (network: Uint8Array, header: Header) =>
+  labelledHash("commons/block/1", network, Header.encode(header));
 
 export const supermajority = (seats: number) => Math.floor((2 * seats) / 3) + 1;
 

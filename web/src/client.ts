@@ -7,7 +7,6 @@ import { ActionClosed, NoAnswer, Setback } from "./setback.ts";
 import { isUsedOrRetired } from "./state.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
-import { fromHex } from "./wire.ts";
 
 /** An answer this old is still true of its position, but the next question goes to another node. */
 const STALE_MILLIS = 30_000;
@@ -28,8 +27,7 @@ export class Client {
   #position: bigint;
 
   constructor({ network, nodes, position = 0n }: ClientOptions) {
-    if (!/^[0-9a-f]{64}$/i.test(network)) throw new RangeError("a network id is 64 hexadecimal digits");
-    this.verifier = new Verifier(fromHex(network));
+    this.verifier = Verifier.of(network);
     this.nodes = new Failover([...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier)));
     this.#position = position;
   }
@@ -71,7 +69,10 @@ export class Client {
   readAll<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
     return this.nodes.run(async (link, signal) => {
       const minPosition = this.#position;
-      const claims = await link.ask(asked.map(({ question }) => ({ kind: "read", question, minPosition })), signal);
+      const claims = await link.ask(
+        asked.map(({ question }) => ({ kind: "read", question, minPosition })),
+        signal,
+      );
       return claims.map(({ reply, anchor }, index) => {
         prove(reply.kind === "value", "reply", "the reply does not answer the question");
         const reading = this.verifier.checkAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition);

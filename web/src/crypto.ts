@@ -21,7 +21,13 @@ export function labelledHash(label: string, ...parts: Uint8Array[]): Uint8Array 
 }
 
 /** Whether `leaf` is number `index` of the `size` leaves of the RFC 6962 tree with this root. */
-export function included(leaf: Uint8Array, index: bigint, size: bigint, path: readonly Uint8Array[], root: Uint8Array): boolean {
+export function included(
+  leaf: Uint8Array,
+  index: bigint,
+  size: bigint,
+  path: readonly Uint8Array[],
+  root: Uint8Array,
+): boolean {
   if (index < 0n || index >= size) return false;
   let reached = hash(Uint8Array.of(0), leaf);
   let used = 0;

@@ -13,8 +13,19 @@ export type Request = Decoded<typeof Request>;
 export const TaggedRequest = record({ tag: varint, request: Request });
 
 export const PROBLEMS = [
-  "malformed", "too-large", "wrong-network", "bad-signature", "wrong-key", "expired", "already-used", "not-found",
-  "too-many", "overloaded", "not-ready", "behind", "outcome-unknown",
+  "malformed",
+  "too-large",
+  "wrong-network",
+  "bad-signature",
+  "wrong-key",
+  "expired",
+  "already-used",
+  "not-found",
+  "too-many",
+  "overloaded",
+  "not-ready",
+  "behind",
+  "outcome-unknown",
 ] as const;
 export type ProblemName = (typeof PROBLEMS)[number];
 

@@ -26,7 +26,13 @@ export interface StatementPage {
 }
 
 /** The actions that an account signed, or that paid it, at positions above `after` and up to `through`. */
-export function statement(client: Client, account: bigint, after: bigint, through: bigint, trying: Trying = {}): Promise<StatementPage> {
+export function statement(
+  client: Client,
+  account: bigint,
+  after: bigint,
+  through: bigint,
+  trying: Trying = {},
+): Promise<StatementPage> {
   const path = `/v1/accounts/${account}/statement?after=${after}&through=${through}`;
   return client.nodes.run(async (link, signal) => {
     const page = await link.json<{ entries: EntryJson[]; rest: number }>(path, signal);
@@ -51,7 +57,11 @@ function concerns({ signer, operation }: Action, account: bigint): boolean {
 }
 
 /** Every action after a position, in order, each exactly once, through any number of failing nodes, until stopped. */
-export async function* feed(client: Client, after: bigint, { signal, onSetback }: Omit<Trying, "patienceMillis"> = {}): AsyncGenerator<Entry> {
+export async function* feed(
+  client: Client,
+  after: bigint,
+  { signal, onSetback }: Omit<Trying, "patienceMillis"> = {},
+): AsyncGenerator<Entry> {
   while (!signal?.aborted) {
     const link = client.nodes.current;
     const hangUp = new AbortController();

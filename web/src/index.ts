@@ -1,4 +1,13 @@
-export { Action, actionId, MAX_POST_BYTES, Operation, type Outcome, type Role, signAction, type Verdict } from "./actions.ts";
+export {
+  Action,
+  actionId,
+  MAX_POST_BYTES,
+  Operation,
+  type Outcome,
+  type Role,
+  signAction,
+  type Verdict,
+} from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { SigningKey } from "./crypto.ts";
@@ -8,7 +17,7 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { nodeAddress } from "./node.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
-export { type Entry, Receipt } from "./receipts.ts";
+export { Entry, Receipt } from "./receipts.ts";
 export { ActionClosed, NoAnswer, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export { type Check, Unproved } from "./unproved.ts";

@@ -14,7 +14,11 @@ export const ACTION_LIFE_MILLIS = 5 * 60_000;
 export class Member {
   #nextNumber = 0n;
 
-  constructor(private readonly client: Client, readonly account: bigint, readonly key: SigningKey) {}
+  constructor(
+    private readonly client: Client,
+    readonly account: bigint,
+    readonly key: SigningKey,
+  ) {}
 
   /** Keeps clear of the number of an action that was signed in an earlier run, and may still be on its way. */
   reserve({ number }: Action): void {

@@ -17,14 +17,19 @@ export interface Claim {
 
 /** One node's HTTP API. Nothing here tries twice, or believes anything. */
 export class NodeLink {
-  constructor(readonly address: string, private readonly verifier: Verifier) {}
+  constructor(
+    readonly address: string,
+    private readonly verifier: Verifier,
+  ) {}
 
   /** One claim for each request, in their order. Rosters that come along go to the verifier. */
   async ask(requests: readonly Request[], signal: AbortSignal): Promise<Claim[]> {
     const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}`, {
       method: "POST",
       headers: { "content-type": "application/octet-stream" },
-      body: Uint8Array.from(concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request })))),
+      body: Uint8Array.from(
+        concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request }))),
+      ),
       signal,
     });
     const claims = new Map<bigint, Claim>();
@@ -95,5 +100,9 @@ async function wholeBody(response: Response): Promise<Uint8Array> {
 
 /** Accepts `host:port` as well as a URL. */
 export function nodeAddress(written: string): string {
-  return new URL(/^https?:\/\//.test(written) ? written : `http://${written}`).href.replace(/\/$/, "");
+  try {
+    return new URL(/^https?:\/\//.test(written) ? written : `http://${written}`).href.replace(/\/$/, "");
+  } catch {
+    throw new RangeError(`"${written}" is not the address of a node`);
+  }
 }

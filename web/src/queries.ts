@@ -9,7 +9,11 @@ const Extent = record({ count: varint, root: Hash });
 const Summary = record({ accounts: Extent, spaces: Extent, posts: Extent, governance: Extent });
 type Summary = Decoded<typeof Summary>;
 
-export const StateProof = record({ summary: Summary, leaves: list(record({ record: bytes, path: Path })), body: bytes });
+export const StateProof = record({
+  summary: Summary,
+  leaves: list(record({ record: bytes, path: Path })),
+  body: bytes,
+});
 export type StateProof = Decoded<typeof StateProof>;
 
 export const Question = union({
@@ -80,7 +84,11 @@ class Leaves {
     const { count, root } = this.proof.summary[array];
     if (number >= count) return undefined;
     const leaf = this.proof.leaves[this.#taken++];
-    prove(leaf && included(leaf.record, number, count, leaf.path, root), "path", "the record is not in the signed state");
+    prove(
+      leaf && included(leaf.record, number, count, leaf.path, root),
+      "path",
+      "the record is not in the signed state",
+    );
     return decode(codec, leaf.record);
   }
 

@@ -10,10 +10,8 @@ export const Receipt = record({ inclusion: Inclusion, block: CertifiedHeader });
 export type Receipt = Decoded<typeof Receipt>;
 
 /** An action with the proof of its position and its outcome. */
-export interface Entry {
-  readonly action: Action;
-  readonly receipt: Receipt;
-}
+export const Entry = record({ action: Action, receipt: Receipt });
+export type Entry = Decoded<typeof Entry>;
 
 export const RECEIPT_FILE_LABEL = "commons/receipt/1";
 

@@ -6,13 +6,18 @@ export type Reason = ProblemName | "unreachable" | "silent" | "forged";
 
 /** Why one try at one node came to nothing. It never settles what became of an action. */
 export class Setback extends Error {
-  constructor(readonly node: string, readonly reason: Reason, detail: string) {
+  constructor(
+    readonly node: string,
+    readonly reason: Reason,
+    detail: string,
+  ) {
     super(`${node}: ${reason}: ${detail}`);
   }
 
   static of(node: string, error: unknown): Setback {
     if (error instanceof Setback) return error;
-    if (error instanceof Unproved) return new Setback(node, error.check === "network" ? "wrong-network" : "forged", error.message);
+    if (error instanceof Unproved)
+      return new Setback(node, error.check === "network" ? "wrong-network" : "forged", error.message);
     if (error instanceof Malformed || error instanceof SyntaxError) return new Setback(node, "forged", error.message);
     return new Setback(node, (error as Error).name === "TimeoutError" ? "silent" : "unreachable", String(error));
   }

@@ -2,7 +2,19 @@
 import { Change, ROLES, type Role } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
-import { type Codec, concat, type Decoded, flag, list, mapped, optional, plusOne, record, text, varint } from "./wire.ts";
+import {
+  type Codec,
+  concat,
+  type Decoded,
+  flag,
+  list,
+  mapped,
+  optional,
+  plusOne,
+  record,
+  text,
+  varint,
+} from "./wire.ts";
 
 const stepPairs = list(record({ gap: varint, length: varint }));
 
@@ -41,13 +53,33 @@ const Membership = mapped(
   ({ space, role }) => 4n * space + BigInt(ROLES.indexOf(role)),
 );
 
-export const Account = record({ key: Key, coop: varint, steward: flag, balance: varint, used: Used, roles: list(Membership) });
+export const Account = record({
+  key: Key,
+  coop: varint,
+  steward: flag,
+  balance: varint,
+  used: Used,
+  roles: list(Membership),
+});
 export type Account = Decoded<typeof Account>;
 
-export const Space = record({ name: text, open: flag, members: varint, admins: varint, posts: varint, newestPost: plusOne });
+export const Space = record({
+  name: text,
+  open: flag,
+  members: varint,
+  admins: varint,
+  posts: varint,
+  newestPost: plusOne,
+});
 export type Space = Decoded<typeof Space>;
 
-export const Post = record({ space: varint, author: varint, time: varint, previous: plusOne, bodyHash: optional(Hash) });
+export const Post = record({
+  space: varint,
+  author: varint,
+  time: varint,
+  previous: plusOne,
+  bodyHash: optional(Hash),
+});
 
 /** A post with its number and its body, which is missing once the post is erased. */
 export type WholePost = Decoded<typeof Post> & { readonly number: bigint; readonly body: Uint8Array | undefined };
@@ -57,7 +89,9 @@ export const Governance = record({
   supply: varint,
   operators: list(record({ seatId: varint, account: varint })),
   proposalCount: varint,
-  proposals: list(record({ number: varint, proposerSeatId: varint, time: varint, change: Change, approvers: list(varint) })),
+  proposals: list(
+    record({ number: varint, proposerSeatId: varint, time: varint, change: Change, approvers: list(varint) }),
+  ),
   convictions: list(record({ seatId: varint, nodeKey: Key, height: varint, time: varint })),
   lastSuspensionTime: varint,
 });

@@ -1,8 +1,12 @@
-export type Check = "network" | "roster" | "signers" | "signature" | "action" | "path" | "position" | "state" | "body" | "reply";
+export type Check =
+  "network" | "roster" | "signers" | "signature" | "action" | "path" | "position" | "state" | "body" | "reply";
 
 /** Something that a node or a file claims does not hold. */
 export class Unproved extends Error {
-  constructor(readonly check: Check, complaint: string) {
+  constructor(
+    readonly check: Check,
+    complaint: string,
+  ) {
     super(complaint);
   }
 }

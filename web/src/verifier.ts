@@ -1,10 +1,23 @@
 import { type Action, actionId, Outcome } from "./actions.ts";
-import { type Anchor, blockHash, CertifiedHeader, type EpochChange, type Genesis, genesisHeader, Header, networkId, type Roster, rosterHash, signerIndices, supermajority } from "./blocks.ts";
+import {
+  type Anchor,
+  blockHash,
+  CertifiedHeader,
+  type EpochChange,
+  type Genesis,
+  genesisHeader,
+  Header,
+  networkId,
+  type Roster,
+  rosterHash,
+  signerIndices,
+  supermajority,
+} from "./blocks.ts";
 import { BlockKeys, included } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type Entry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "./receipts.ts";
 import { prove } from "./unproved.ts";
-import { concat, decode, equal, toHex } from "./wire.ts";
+import { concat, decode, equal, fromHex, toHex } from "./wire.ts";
 
 const MAX_REMEMBERED_HEADERS = 1024;
 
@@ -18,8 +31,9 @@ export class Verifier {
 
   constructor(readonly network: Uint8Array) {}
 
-  get genesis(): Genesis | undefined {
-    return this.#genesis;
+  static of(networkInHex: string): Verifier {
+    if (!/^[0-9a-f]{64}$/i.test(networkInHex)) throw new RangeError("a network id is 64 letters and digits");
+    return new Verifier(fromHex(networkInHex));
   }
 
   get knownRosters(): number {
@@ -96,7 +110,11 @@ export class Verifier {
     const { genesis, changes, action, receipt } = decode(ReceiptFile, contents);
     await this.learnGenesis(genesis);
     const isChain = changes.every((change, epoch) => change.last.header.epoch === BigInt(epoch));
-    prove(isChain && BigInt(changes.length) === receipt.block.header.epoch, "roster", "its lists of nodes do not lead to it");
+    prove(
+      isChain && BigInt(changes.length) === receipt.block.header.epoch,
+      "roster",
+      "its lists of nodes do not lead to it",
+    );
     for (const change of changes) await this.learnEpoch(change);
     this.checkReceipt(action, receipt);
     return { action, receipt };
@@ -105,7 +123,13 @@ export class Verifier {
   receiptFile({ action, receipt }: Entry): Uint8Array {
     this.checkReceipt(action, receipt);
     const changes = this.#changes.slice(0, Number(receipt.block.header.epoch));
-    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis: this.#genesis as Genesis, changes, action, receipt });
+    return ReceiptFile.encode({
+      label: RECEIPT_FILE_LABEL,
+      genesis: this.#genesis as Genesis,
+      changes,
+      action,
+      receipt,
+    });
   }
 
   #loadKeys(roster: Roster): Promise<void> {

@@ -67,12 +67,20 @@ export function fixed(length: number): Codec<Uint8Array> {
   return where(raw, (value) => value.length === length, `${length} bytes were expected`);
 }
 
-export const octet = mapped(fixed(1), ([byte]) => Number(byte), (value) => Uint8Array.of(value));
+export const octet = mapped(
+  fixed(1),
+  ([byte]) => Number(byte),
+  (value) => Uint8Array.of(value),
+);
 
 /** An octet that stands for the option at that index. */
 export function choice<const T>(options: readonly T[]): Codec<T> {
   const index = where(octet, (value) => value in options, "a choice is out of range");
-  return mapped(index, (value) => options[value] as T, (value) => options.indexOf(value));
+  return mapped(
+    index,
+    (value) => options[value] as T,
+    (value) => options.indexOf(value),
+  );
 }
 
 export const flag = choice([false, true]) as Codec<boolean>;

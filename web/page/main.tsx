@@ -1,0 +1,105 @@
+import { signal } from "@preact/signals";
+import { type ComponentChildren, render } from "preact";
+import { useMemo } from "preact/hooks";
+import { Connection } from "./connection.ts";
+import { Keyring } from "./keyring.ts";
+import { Focused, POLL_MILLIS, useEvery } from "./parts.tsx";
+import { Session } from "./session.ts";
+import { Check } from "./views/check.tsx";
+import { Connect } from "./views/connect.tsx";
+import { Errands } from "./views/errands.tsx";
+import { Joining } from "./views/joining.tsx";
+import { Money } from "./views/money.tsx";
+import { Network } from "./views/network.tsx";
+import { Settings } from "./views/settings.tsx";
+import { SpaceView } from "./views/space.tsx";
+import { Spaces } from "./views/spaces.tsx";
+import { hostOf, setbackWords } from "./words.ts";
+
+const TABS = { account: "Account", spaces: "Spaces", check: "Check", network: "Network", settings: "Settings" };
+
+const hash = signal(location.hash);
+addEventListener("hashchange", () => {
+  hash.value = location.hash;
+});
+
+/** An address looks like `#spaces/7`. */
+function route(): { tab: string; detail: string } {
+  const [tab = "", detail = ""] = hash.value.slice(1).split("/");
+  return { tab: Object.hasOwn(TABS, tab) ? tab : "account", detail };
+}
+
+function Frame({ children }: { children: ComponentChildren }) {
+  const { tab } = route();
+  return (
+    <>
+      <header>
+        <h1>Commons Ledger</h1>
+        <nav>
+          {Object.entries(TABS).map(([name, title]) => (
+            <a key={name} href={`#${name}`} aria-current={name === tab ? "page" : undefined}>
+              {title}
+            </a>
+          ))}
+        </nav>
+      </header>
+      <main>{children}</main>
+    </>
+  );
+}
+
+function Warnings({ connection: { trouble, liars } }: { connection: Connection }) {
+  return (
+    <div role="status">
+      {trouble.value && (
+        <p class="notice">
+          No node is answering, so what you see may be out of date. {setbackWords(trouble.value)} Still trying.
+        </p>
+      )}
+      {liars.value.length > 0 && (
+        <p class="notice bad">
+          Answers from {liars.value.map(hostOf).join(", ")} failed their checks, and were thrown away. Please tell your
+          co-op.
+        </p>
+      )}
+    </div>
+  );
+}
+
+function Connected({ connection }: { connection: Connection }) {
+  const keyring = useMemo(() => new Keyring(connection), [connection]);
+  const held = keyring.held.value;
+  const session = useMemo(
+    () => (held?.account === undefined ? undefined : new Session(connection, held.account, held.key, keyring.shelf)),
+    [held?.account],
+  );
+  useEvery(POLL_MILLIS, async () => session?.passbook.refresh(), [session]);
+
+  const { tab, detail } = route();
+  const view = () => {
+    if (tab === "check") return <Check verifier={connection.client.verifier} />;
+    if (tab === "network") return <Network connection={connection} />;
+    if (tab === "settings") return <Settings connection={connection} keyring={keyring} session={session} />;
+    if (!session) return <Joining keyring={keyring} />;
+    if (tab === "account") return <Money session={session} keyring={keyring} />;
+    return /^\d{1,18}$/.test(detail) ? (
+      <SpaceView session={session} number={BigInt(detail)} />
+    ) : (
+      <Spaces session={session} />
+    );
+  };
+  return (
+    <Frame>
+      <Warnings connection={connection} />
+      <Focused key={`${tab}/${detail}`}>{view()}</Focused>
+      {session && <Errands session={session} />}
+    </Frame>
+  );
+}
+
+function Unconnected() {
+  return <Frame>{route().tab === "check" ? <Check /> : <Connect />}</Frame>;
+}
+
+const remembered = Connection.remembered();
+render(remembered ? <Connected connection={remembered} /> : <Unconnected />, document.body);

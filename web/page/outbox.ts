@@ -1,0 +1,87 @@
+import { signal } from "@preact/signals";
+import {
+  Action,
+  ActionClosed,
+  actionId,
+  decode,
+  type Entry,
+  fromHex,
+  type Member,
+  type Operation,
+  type Setback,
+  toHex,
+} from "../src/index.ts";
+import type { Connection } from "./connection.ts";
+import type { Shelf } from "./shelf.ts";
+
+export type Fate =
+  | { readonly kind: "waiting"; readonly setback?: Setback }
+  | { readonly kind: "receipted"; readonly entry: Entry }
+  | { readonly kind: ActionClosed["how"] };
+
+export interface Errand {
+  readonly id: string;
+  readonly action: Action;
+  readonly fate: Fate;
+}
+
+/**
+ * The member's actions, from signing until their fate is proved. Each is stored before it is sent, and only those same
+ * bytes are ever sent again, so neither a reload nor a failing node can make anything happen twice.
+ */
+export class Outbox {
+  readonly errands = signal<readonly Errand[]>([]);
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly member: Member,
+    private readonly shelf: Shelf,
+    private readonly onReceipt: (entry: Entry) => void,
+  ) {
+    for (const action of this.#stored()) this.#deliver(action);
+  }
+
+  /** Returns once the action is on its way. If it fails, nothing was sent. */
+  async send(operation: Operation): Promise<void> {
+    for (const action of this.#stored()) this.member.reserve(action);
+    const action = await this.member.sign(operation, this.connection.once);
+    this.shelf.set(toHex(actionId(action)), toHex(Action.encode(action)));
+    this.errands.value = this.errands.value.filter(({ fate }) => fate.kind !== "receipted");
+    this.#deliver(action);
+  }
+
+  dismiss({ id }: Errand): void {
+    this.shelf.remove(id);
+    this.errands.value = this.errands.value.filter((each) => each.id !== id);
+  }
+
+  #stored(): Action[] {
+    return this.shelf.values().map((hex) => decode(Action, fromHex(hex)));
+  }
+
+  /** An action that was closed stays stored until the member has seen that and dismissed it. */
+  async #deliver(action: Action): Promise<void> {
+    const id = toHex(actionId(action));
+    const show = (fate: Fate) => {
+      this.errands.value = this.errands.value.map((each) => (each.id === id ? { ...each, fate } : each));
+    };
+    const onSetback = (setback: Setback) => {
+      this.connection.note(setback);
+      show({ kind: "waiting", setback });
+    };
+    this.errands.value = [...this.errands.value, { id, action, fate: { kind: "waiting" } }];
+    try {
+      const entry = {
+        action,
+        receipt: await this.connection.client.submit(action, { patienceMillis: Infinity, onSetback }),
+      };
+      show({ kind: "receipted", entry });
+      this.connection.keepPosition();
+      this.onReceipt(entry);
+      this.shelf.remove(id);
+    } catch (error) {
+      if (!(error instanceof ActionClosed)) throw error;
+      show({ kind: error.how });
+    }
+  }
+}

@@ -1,0 +1,185 @@
+/** The few pieces that every view is made of. */
+import { useSignal } from "@preact/signals";
+import type { ComponentChildren, JSX } from "preact";
+import { useEffect, useId, useRef } from "preact/hooks";
+import { type Client, type Entry, pause } from "../src/index.ts";
+import { complaint } from "./words.ts";
+
+export const POLL_MILLIS = 1_500;
+
+/** Repeats a look while the view is on screen, one at a time. A look that fails shows as the connection's trouble. */
+export function useEvery(millis: number, look: () => Promise<unknown>, restartOn: unknown[] = []): void {
+  useEffect(() => {
+    let isShown = true;
+    (async () => {
+      while (isShown) {
+        if (!document.hidden) await look().catch(() => {});
+        await pause(millis);
+      }
+    })();
+    return () => {
+      isShown = false;
+    };
+  }, restartOn);
+}
+
+export function Card(props: { title: ComponentChildren; children: ComponentChildren; class?: string }) {
+  const id = useId();
+  return (
+    <section class={`card ${props.class ?? ""}`} aria-labelledby={id}>
+      <h2 id={id}>{props.title}</h2>
+      {props.children}
+    </section>
+  );
+}
+
+interface FormProps {
+  readonly button: string;
+  /** Whatever it throws is shown under the form, and what was typed is kept. */
+  readonly onSubmit: (field: (name: string) => string) => Promise<unknown> | unknown;
+  readonly quiet?: boolean;
+  readonly children?: ComponentChildren;
+}
+
+export function Form({ button, onSubmit, quiet, children }: FormProps) {
+  const error = useSignal("");
+  const isBusy = useSignal(false);
+  const submit = async (form: HTMLFormElement) => {
+    if (isBusy.value) return;
+    const data = new FormData(form);
+    isBusy.value = true;
+    error.value = "";
+    try {
+      await onSubmit((name) => String(data.get(name) ?? "").trim());
+      form.reset();
+    } catch (thrown) {
+      error.value = complaint(thrown);
+    }
+    isBusy.value = false;
+  };
+  return (
+    <form
+      onSubmit={(event) => {
+        event.preventDefault();
+        submit(event.currentTarget);
+      }}
+    >
+      {children}
+      <button type="submit" class={quiet ? "quiet" : ""} aria-busy={isBusy.value}>
+        {button}
+      </button>
+      {error.value && (
+        <p class="bad" role="alert">
+          {error.value}
+        </p>
+      )}
+    </form>
+  );
+}
+
+interface FieldProps {
+  readonly label: string;
+  readonly name: string;
+  readonly hint?: string;
+  readonly initial?: string;
+  readonly rows?: number;
+  readonly numeric?: boolean;
+}
+
+export function Field({ label, name, hint, initial, rows, numeric }: FieldProps) {
+  const id = useId();
+  const shared = {
+    id,
+    name,
+    defaultValue: initial,
+    required: true,
+    autocomplete: "off",
+    "aria-describedby": hint && `${id}-hint`,
+  };
+  return (
+    <div class="field">
+      <label for={id}>{label}</label>
+      {rows ? (
+        <textarea {...shared} rows={rows} />
+      ) : (
+        <input {...shared} type="text" inputmode={numeric ? "numeric" : "text"} />
+      )}
+      {hint && <small id={`${id}-hint`}>{hint}</small>}
+    </div>
+  );
+}
+
+export function Choice({ label, name, options }: { label: string; name: string; options: readonly string[] }) {
+  const id = useId();
+  return (
+    <div class="field">
+      <label for={id}>{label}</label>
+      <select id={id} name={name}>
+        {options.map((option) => (
+          <option key={option}>{option}</option>
+        ))}
+      </select>
+    </div>
+  );
+}
+
+/** A file input that fills its box, so that a file can be dropped anywhere on it. */
+export function FileDrop({ label, onFile }: { label: string; onFile: (file: File) => void }) {
+  const take = (file: File | undefined) => file && onFile(file);
+  return (
+    <label class="drop">
+      {label}
+      <input
+        type="file"
+        onChange={({ currentTarget }) => {
+          take(currentTarget.files?.[0]);
+          currentTarget.value = "";
+        }}
+        onDrop={(event) => {
+          event.preventDefault();
+          take(event.dataTransfer?.files[0]);
+        }}
+      />
+    </label>
+  );
+}
+
+/** Takes the keyboard's focus when it appears, because what had the focus has just gone. */
+export function Focused(props: { children: ComponentChildren }): JSX.Element {
+  const element = useRef<HTMLDivElement>(null);
+  useEffect(() => element.current?.focus({ preventScroll: true }), []);
+  return (
+    <div ref={element} tabindex={-1}>
+      {props.children}
+    </div>
+  );
+}
+
+export function download(name: string, contents: string | Uint8Array): void {
+  const blob = new Blob([typeof contents === "string" ? contents : Uint8Array.from(contents)], {
+    type: "application/octet-stream",
+  });
+  Object.assign(document.createElement("a"), { href: URL.createObjectURL(blob), download: name }).click();
+}
+
+export function ReceiptButton({ client, entry }: { client: Client; entry: Entry }) {
+  const { position } = entry.receipt.inclusion;
+  const save = () => download(`${position}.receipt`, client.verifier.receiptFile(entry));
+  const lacksRosters = entry.receipt.block.header.epoch >= client.verifier.knownRosters;
+  return (
+    <button
+      type="button"
+      class="link"
+      onClick={save}
+      disabled={lacksRosters}
+      aria-label={`Download receipt ${position}`}
+    >
+      Receipt
+    </button>
+  );
+}
+
+export function wholeNumber(written: string, what: string): bigint {
+  if (!/^\d{1,18}$/.test(written)) throw new RangeError(`${what} must be a whole number, in digits only.`);
+  return BigInt(written);
+}

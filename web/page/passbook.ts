@@ -1,0 +1,70 @@
+import { signal } from "@preact/signals";
+import { type Account, decode, Entry, fromHex, queries, type Reading, statement, toHex } from "../src/index.ts";
+import type { Connection } from "./connection.ts";
+import type { Shelf } from "./shelf.ts";
+
+const MAX_STORED_ENTRIES = 500;
+const MAX_PAGES_PER_SEARCH = 4;
+
+export const positionOf = (entry: Entry) => entry.receipt.inclusion.position;
+
+/** An account's balance and its payments, newest first. Nothing gets in here without its proof. */
+export class Passbook {
+  readonly reading = signal<Reading<Account | undefined> | undefined>(undefined);
+  readonly payments = signal<readonly Entry[]>([]);
+  /** Payments up to this position may be missing. */
+  readonly unsearchedThrough = signal(0n);
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly account: bigint,
+    private readonly shelf: Shelf,
+  ) {
+    this.payments.value = newestFirst(shelf.values().map((hex) => decode(Entry, fromHex(hex))));
+  }
+
+  async refresh(): Promise<void> {
+    const now = await this.connection.read(queries.account(this.account));
+    const before = this.reading.value;
+    if (before && now.position < before.position) return;
+    this.reading.value = now;
+    // Searching costs the node much more than a read does, so it waits until the account has changed.
+    if (!before || activityOf(before.value) !== activityOf(now.value))
+      await this.#search(before?.position ?? 0n, now.position);
+  }
+
+  async searchEarlier(): Promise<void> {
+    const through = this.unsearchedThrough.value;
+    const rest = await this.#pages(0n, through);
+    if (this.unsearchedThrough.value === through) this.unsearchedThrough.value = rest;
+  }
+
+  add(entry: Entry): void {
+    const { action, receipt } = entry;
+    const isPayment = action.operation.kind === "transfer" && receipt.inclusion.outcome.verdict === "done";
+    if (!isPayment || this.payments.value.some((each) => positionOf(each) === positionOf(entry))) return;
+    this.payments.value = newestFirst([entry, ...this.payments.value]);
+    this.shelf.set(String(positionOf(entry)), toHex(Entry.encode(entry)));
+    for (const old of this.payments.value.slice(MAX_STORED_ENTRIES)) this.shelf.remove(String(positionOf(old)));
+  }
+
+  async #search(after: bigint, through: bigint): Promise<void> {
+    const rest = await this.#pages(after, through).catch(() => through);
+    if (rest > after && rest > this.unsearchedThrough.value) this.unsearchedThrough.value = rest;
+  }
+
+  async #pages(after: bigint, through: bigint): Promise<bigint> {
+    for (let pages = 0; pages < MAX_PAGES_PER_SEARCH && through > after; pages++) {
+      const page = await statement(this.connection.client, this.account, after, through, this.connection.once);
+      for (const entry of page.entries) this.add(entry);
+      through = page.rest;
+    }
+    return through;
+  }
+}
+
+const newestFirst = (entries: Entry[]) => entries.sort((left, right) => Number(positionOf(right) - positionOf(left)));
+
+/** Any payment in or out changes the balance or uses a number. */
+const activityOf = (account: Account | undefined) =>
+  [account?.balance, account?.used.ranges.map(({ from, until }) => [from, until])].join();

@@ -1,0 +1,93 @@
+import { useSignal } from "@preact/signals";
+import { accountName, type Entry, signerIndices, toHex, Verifier } from "../../src/index.ts";
+import { Card, Field, FileDrop, Form } from "../parts.tsx";
+import { describe, figure, receiptFault, refusal, when } from "../words.ts";
+
+const MAX_RECEIPT_FILE_BYTES = 64 << 20;
+
+/** Needs no node. Somebody who has chosen no network gives its id here. */
+export function Check({ verifier: given }: { verifier?: Verifier }) {
+  const chosen = useSignal(given);
+  const verifier = chosen.value;
+  const choose = (field: (name: string) => string) => {
+    chosen.value = Verifier.of(field("network"));
+  };
+  return (
+    <Card title="Check a receipt" class="narrow">
+      <p>A receipt proves what happened, to anyone, for ever. Checking one asks no node, and works offline.</p>
+      {verifier ? (
+        <Checker verifier={verifier} />
+      ) : (
+        <Form button="Continue" onSubmit={choose}>
+          <Field
+            label="Network id"
+            name="network"
+            rows={2}
+            hint="From your co-op, not from whoever gave you the receipt."
+          />
+        </Form>
+      )}
+    </Card>
+  );
+}
+
+function Checker({ verifier }: { verifier: Verifier }) {
+  const result = useSignal<Entry | string | undefined>(undefined);
+  const check = async (file: File) => {
+    result.value = undefined;
+    const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
+    const start = performance.now();
+    result.value = await verifier.checkReceiptFile(contents).catch(receiptFault);
+    performance.measure("check receipt", { start });
+  };
+  const found = result.value;
+  return (
+    <>
+      <FileDrop label="Choose a receipt, or drop it here" onFile={check} />
+      <div role="status" data-testid="finding">
+        {typeof found === "string" && (
+          <>
+            <h3 class="bad">This is not a valid receipt</h3>
+            <p>{found}</p>
+          </>
+        )}
+        {typeof found === "object" && <Finding verifier={verifier} entry={found} />}
+      </div>
+    </>
+  );
+}
+
+function Finding({ verifier, entry: { action, receipt } }: { verifier: Verifier; entry: Entry }) {
+  const { header, certificate } = receipt.block;
+  const { outcome, position } = receipt.inclusion;
+  const isDone = outcome.verdict === "done";
+  return (
+    <>
+      {isDone ? <h3 class="good">Valid: this was done</h3> : <h3 class="bad">This was refused, and did not happen</h3>}
+      <dl>
+        <dt>Who</dt>
+        <dd>Account {accountName(action.signer)}</dd>
+        <dt>What</dt>
+        <dd>{describe(action.operation)}</dd>
+        {!isDone && (
+          <>
+            <dt>Why not</dt>
+            <dd>{refusal(outcome.verdict)}</dd>
+          </>
+        )}
+        <dt>When</dt>
+        <dd>
+          {when(header.time)}, at position {figure(position)}
+        </dd>
+        <dt>Signed by</dt>
+        <dd>
+          {signerIndices(certificate).length} of the {verifier.roster(header.epoch).seats.length} nodes
+        </dd>
+        <dt>Network</dt>
+        <dd>
+          <code>{toHex(verifier.network)}</code>
+        </dd>
+      </dl>
+    </>
+  );
+}

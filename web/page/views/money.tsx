@@ -1,0 +1,150 @@
+import { useSignal } from "@preact/signals";
+import { accountName, type Entry, equal, fromHex, type Operation, parseAccountName, queries } from "../../src/index.ts";
+import type { Keyring } from "../keyring.ts";
+import { Card, Field, Focused, Form, ReceiptButton, wholeNumber } from "../parts.tsx";
+import { positionOf } from "../passbook.ts";
+import type { Session } from "../session.ts";
+import { credits, describe, figure, when } from "../words.ts";
+import { Backup } from "./joining.tsx";
+
+type Transfer = Operation & { kind: "transfer" };
+
+export function Money({ session, keyring }: { session: Session; keyring: Keyring }) {
+  return (
+    <div class="columns">
+      <div>
+        <Balance session={session} />
+        {!keyring.isBackedUp.value && (
+          <Card title="Back up your key">
+            <Backup keyring={keyring} />
+          </Card>
+        )}
+        <Pay session={session} />
+        {session.record?.steward && <Enrol session={session} />}
+      </div>
+      <Statement session={session} />
+    </div>
+  );
+}
+
+function Balance({ session }: { session: Session }) {
+  const { record } = session;
+  const reading = session.passbook.reading.value;
+  return (
+    <Card
+      title={
+        <>
+          Account <span data-testid="account">{accountName(session.account)}</span>
+        </>
+      }
+      class="balance"
+    >
+      <p class="amount" data-testid="balance">
+        {record ? credits(record.balance) : "…"}
+      </p>
+      {reading && (
+        <small>
+          Checked. True at {when(reading.time)}, position {figure(reading.position)}.
+        </small>
+      )}
+      {record && !equal(record.key, session.key.publicKey) && (
+        <p role="alert">This account now has another key, so this browser can only look.</p>
+      )}
+    </Card>
+  );
+}
+
+function Pay({ session }: { session: Session }) {
+  const draft = useSignal<{ transfer: Transfer; coop: bigint } | undefined>(undefined);
+  const review = async (field: (name: string) => string) => {
+    const recipient = parseAccountName(field("recipient"));
+    const amount = wholeNumber(field("amount"), "The amount");
+    if (amount === 0n) throw new RangeError("The amount must be at least 1.");
+    if (recipient === session.account) throw new RangeError("That is your own account.");
+    const [payee, payer] = await session.connection.readAll([recipient, session.account].map(queries.account));
+    if (!payee?.value) throw new RangeError("There is no account with that number.");
+    const balance = payer?.value?.balance ?? 0n;
+    if (amount > balance) throw new RangeError(`You have only ${credits(balance)}.`);
+    draft.value = { transfer: { kind: "transfer", recipient, amount }, coop: payee.value.coop };
+  };
+  const close = () => {
+    draft.value = undefined;
+  };
+  const asked = draft.value;
+  return (
+    <Card title="Pay">
+      {asked ? (
+        <Focused>
+          <p>
+            <strong>{describe(asked.transfer)}</strong>, of co-op {String(asked.coop)}? A payment cannot be taken back.
+          </p>
+          <div class="row">
+            <Form button="Pay now" onSubmit={() => session.outbox.send(asked.transfer).then(close)} />
+            <Form button="Cancel" quiet onSubmit={close} />
+          </div>
+        </Focused>
+      ) : (
+        <Form button="Review" onSubmit={review}>
+          <div class="pair">
+            <Field label="To account" name="recipient" hint="Such as 1042-76" />
+            <Field label="Credits" name="amount" numeric />
+          </div>
+        </Form>
+      )}
+    </Card>
+  );
+}
+
+function Enrol({ session }: { session: Session }) {
+  const enrol = (field: (name: string) => string) => {
+    if (!/^[0-9a-f]{64}$/i.test(field("code")))
+      throw new RangeError("A code is 64 letters and digits. Paste the whole of it.");
+    return session.outbox.send({ kind: "enrol", key: fromHex(field("code")) });
+  };
+  return (
+    <Card title="Enrol a member">
+      <Form button="Enrol" onSubmit={enrol}>
+        <Field label="Their code" name="code" hint="Paste it, rather than type it." />
+      </Form>
+    </Card>
+  );
+}
+
+function Statement({ session }: { session: Session }) {
+  const { passbook } = session;
+  const payments = passbook.payments.value;
+  return (
+    <Card title="Statement">
+      {payments.length === 0 && <p class="faint">No payments found yet.</p>}
+      <ul class="lines">
+        {payments.map((entry) => (
+          <Payment key={String(positionOf(entry))} session={session} entry={entry} />
+        ))}
+      </ul>
+      {passbook.unsearchedThrough.value > 0n && (
+        <Form button="Look further back" quiet onSubmit={() => passbook.searchEarlier()} />
+      )}
+      <small>
+        Every line has been checked. A node could leave a line out, but it cannot invent one, or change your balance.
+      </small>
+    </Card>
+  );
+}
+
+function Payment({ session, entry }: { session: Session; entry: Entry }) {
+  const { recipient, amount } = entry.action.operation as Transfer;
+  const isOut = entry.action.signer === session.account;
+  return (
+    <li>
+      <span class="grow">
+        {isOut ? `To ${accountName(recipient)}` : `From ${accountName(entry.action.signer)}`}
+        <small>{when(entry.receipt.block.header.time)}</small>
+      </span>
+      <strong class={isOut ? "" : "good"}>
+        {isOut ? "−" : "+"}
+        {figure(amount)}
+      </strong>
+      <ReceiptButton client={session.connection.client} entry={entry} />
+    </li>
+  );
+}

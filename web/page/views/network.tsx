@@ -1,0 +1,150 @@
+import { useSignal } from "@preact/signals";
+import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
+import type { Connection } from "../connection.ts";
+import { Card, useEvery } from "../parts.tsx";
+import { counted, figure, hostOf, when } from "../words.ts";
+import { Graph, type GraphJson, type SeatJson } from "./graph.tsx";
+
+const REFRESH_MILLIS = 1_000;
+const SAMPLES_AVERAGED = 10;
+const LAGGING_ROUNDS = 5;
+
+interface Sample {
+  readonly node: string;
+  readonly graph: GraphJson;
+  readonly reading: Reading<Governance | undefined>;
+}
+
+export function Network({ connection }: { connection: Connection }) {
+  const samples = useSignal<readonly Sample[]>([]);
+  const firstSeat = useSignal(0);
+  const isPaused = useSignal(false);
+  useEvery(REFRESH_MILLIS, async () => {
+    if (isPaused.value) return;
+    const reading = await connection.read(queries.governance());
+    const sample = await connection.client.nodes.run(async (link, signal) => {
+      const graph = await link.json<GraphJson>(`/v1/graph?first_seat=${firstSeat.value}`, signal);
+      return { node: link.address, graph, reading };
+    }, connection.once);
+    if (!isPaused.value)
+      samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
+  });
+
+  const [oldest, newest] = [samples.value[0], samples.value.at(-1)];
+  const governance = newest?.reading.value;
+  if (!oldest || !newest || !governance)
+    return (
+      <Card title="The network">
+        <p>Looking…</p>
+      </Card>
+    );
+  const show = (id: number) => {
+    firstSeat.value = id;
+    isPaused.value = false;
+  };
+  return (
+    <>
+      <Figures oldest={oldest} newest={newest} />
+      <Card title="The graph">
+        <p>
+          Each dot is one node telling the others what it has heard. From these alone, every node works out the same
+          order.
+        </p>
+        <Graph graph={newest.graph} />
+        <button
+          type="button"
+          class="quiet"
+          onClick={() => {
+            isPaused.value = !isPaused.value;
+          }}
+        >
+          {isPaused.value ? "Resume" : "Pause"}
+        </button>
+      </Card>
+      <Card title="Nodes">
+        <Seats graph={newest.graph} onChoose={show} />
+        <Convictions governance={governance} />
+        <small>
+          The rate, the count of actions and the suspensions are checked. The rest is only how the node at{" "}
+          {hostOf(newest.node)} sees it.
+        </small>
+      </Card>
+    </>
+  );
+}
+
+const roundsBehind = (graph: GraphJson, seat: SeatJson) =>
+  seat.newestRound === null ? Infinity : graph.round - seat.newestRound;
+const keepsUp = (graph: GraphJson, seat: SeatJson) => seat.connected && roundsBehind(graph, seat) < LAGGING_ROUNDS;
+
+function Figures({ oldest, newest }: { oldest: Sample; newest: Sample }) {
+  const { graph, reading } = newest;
+  const seconds = Number(reading.time - oldest.reading.time) / 1000;
+  const rate = Number(reading.position - oldest.reading.position) / seconds;
+  const receipts = graph.receipts - oldest.graph.receipts;
+  const waitSeconds = (graph.waitedSeconds - oldest.graph.waitedSeconds) / receipts;
+  const figures = {
+    [`nodes keep up; ${supermajority(graph.seats.length)} are needed`]: `${graph.seats.filter((seat) => keepsUp(graph, seat)).length} of ${graph.seats.length}`,
+    "actions a second": seconds > 0 ? figure(Number(rate.toPrecision(2))) : "–",
+    "average wait at this node": receipts > 0 ? `${waitSeconds.toFixed(2)} s` : "–",
+    "actions so far": figure(reading.position),
+  };
+  return (
+    <ul class="figures">
+      {Object.entries(figures).map(([label, value]) => (
+        <li key={label} class="card">
+          <strong>{value}</strong> <small>{label}</small>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function Seats({ graph, onChoose }: { graph: GraphJson; onChoose: (id: number) => void }) {
+  const standing = (seat: SeatJson) => {
+    const behind = roundsBehind(graph, seat);
+    if (keepsUp(graph, seat)) return { tone: "good", words: "keeps up" };
+    if (!seat.connected) return { tone: "bad", words: "not connected" };
+    return { tone: "slow", words: behind === Infinity ? "silent" : `${counted(behind, "round")} behind` };
+  };
+  const troubledFirst = graph.seats.toSorted(
+    (left, right) => Number(keepsUp(graph, left)) - Number(keepsUp(graph, right)),
+  );
+  return (
+    <ul class="seats">
+      {troubledFirst.map((seat) => (
+        <li key={seat.id}>
+          <button
+            type="button"
+            class={`seat is-${standing(seat).tone}`}
+            title="Show it in the graph"
+            onClick={() => onChoose(seat.id)}
+          >
+            Node {seat.id} <small>{standing(seat).words}</small>
+          </button>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function Convictions({ governance: { convictions, roster } }: { governance: Governance }) {
+  if (convictions.length === 0) return <p>No node has been suspended.</p>;
+  return (
+    <ul>
+      {convictions.map(({ seatId, nodeKey, time }) => {
+        const seat = roster.seats.find(({ id }) => id === seatId);
+        const since = !seat
+          ? "is suspended"
+          : equal(seat.nodeKey, nodeKey)
+            ? "still has its seat"
+            : "is back under a new key";
+        return (
+          <li key={`${seatId} ${time}`} class="bad">
+            Node {String(seatId)} was proved to lie on {when(time)}, and {since}.
+          </li>
+        );
+      })}
+    </ul>
+  );
+}

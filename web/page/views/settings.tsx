@@ -1,0 +1,61 @@
+import { Connection } from "../connection.ts";
+import type { Keyring } from "../keyring.ts";
+import { Card, Form } from "../parts.tsx";
+import type { Session } from "../session.ts";
+import { connectTo, NodesField } from "./connect.tsx";
+import { Backup } from "./joining.tsx";
+
+export function Settings({
+  connection,
+  keyring,
+  session,
+}: {
+  connection: Connection;
+  keyring: Keyring;
+  session: Session | undefined;
+}) {
+  const removeKey = () => {
+    if (!keyring.isBackedUp.value) throw new Error("Download your key first, or it would be gone for good.");
+    const isWaiting = session?.outbox.errands.value.some(({ fate }) => fate.kind === "waiting");
+    const warning = isWaiting ? " Something that you did is still waiting, and may yet happen." : "";
+    if (!confirm(`Remove your key and your receipts from this browser?${warning}`)) return;
+    keyring.shelf.clear();
+    location.reload();
+  };
+  const changeNetwork = () => {
+    Connection.forget();
+    location.reload();
+  };
+  return (
+    <div class="columns">
+      <div>
+        {keyring.held.value && (
+          <Card title="Your key">
+            <Backup keyring={keyring} />
+            <Form button="Remove it from this browser" quiet onSubmit={removeKey} />
+          </Card>
+        )}
+        <Card title="Keep your own copy of this page">
+          <p>
+            This page checks the nodes, but whoever serves it could serve a false one. It is a single file, and works
+            from your own disk or from any site that you trust.
+          </p>
+          {location.protocol !== "file:" && (
+            <a href={location.pathname} download="commons.html">
+              Download this page
+            </a>
+          )}
+        </Card>
+      </div>
+      <Card title="Your network">
+        <p>
+          <code class="code">{connection.network}</code>
+        </p>
+        <Form button="Use these nodes" onSubmit={(field) => connectTo(connection.network, field("nodes"))}>
+          <NodesField initial={connection.nodes.join("\n")} />
+        </Form>
+        <Form button="Change to another network" quiet onSubmit={changeNetwork} />
+      </Card>
+    </div>
+  );
+}

@@ -1,0 +1,93 @@
+/** Everything that the protocol can say, in words for members. */
+import { accountName, Malformed, NoAnswer, type Operation, type Reason, Unproved, type Verdict } from "../src/index.ts";
+
+export const figure = (number: bigint | number) => number.toLocaleString("en");
+export const counted = (number: bigint | number, thing: string) =>
+  `${figure(number)} ${thing}${Number(number) === 1 ? "" : "s"}`;
+export const credits = (amount: bigint) => counted(amount, "credit");
+export const hostOf = (node: string) => new URL(node).host;
+export const sentence = (words: string) => `${words.charAt(0).toUpperCase()}${words.slice(1).replace(/\.$/, "")}.`;
+
+export const when = (millis: bigint) =>
+  new Date(Number(millis)).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export function describe(operation: Operation): string {
+  switch (operation.kind) {
+    case "transfer":
+      return `Pay ${credits(operation.amount)} to ${accountName(operation.recipient)}`;
+    case "enrol":
+      return "Enrol a member";
+    case "rotateKey":
+      return "Change to a new key";
+    case "createSpace":
+      return "Start a space";
+    case "invite":
+      return `Invite ${accountName(operation.member)} to space ${operation.space}`;
+    case "join":
+      return `Join space ${operation.space}`;
+    case "leave":
+      return `Leave space ${operation.space}`;
+    case "setRole":
+      return `Set the role of ${accountName(operation.member)} in space ${operation.space} to ${operation.role}`;
+    case "post":
+      return `Post to space ${operation.space}`;
+    case "erase":
+      return `Erase post ${operation.post}`;
+    case "appointSteward":
+      return "Appoint a steward";
+    case "propose":
+      return "Propose a change to the network";
+    case "approve":
+      return `Approve proposal ${operation.proposal}`;
+    case "enact":
+      return `Enact proposal ${operation.proposal}`;
+  }
+}
+
+const REFUSALS: Partial<Record<Verdict, string>> = {
+  "no such account": "There is no account with that number.",
+  "no such space": "There is no space with that number.",
+  "no such post": "There is no such post.",
+  "insufficient funds": "There were not enough credits in the account.",
+  "not a steward": "Only a co-op's steward can enrol members.",
+  "not invited": "That space is by invitation only. Ask one of its admins or moderators.",
+  "already in space": "That member is in the space already.",
+  "not in space": "That needs a member of the space.",
+  "not an admin": "Only an admin of the space can do that.",
+  "not a moderator": "Only an admin or a moderator of the space can do that.",
+  "last admin": "A space needs an admin. Make somebody else one first.",
+  "too many spaces": "That member is in as many spaces as one can be.",
+  "too many invitations": "That member has too many invitations waiting.",
+  "not the author": "Only its author can erase a post.",
+  "already erased": "That post was erased already.",
+};
+
+export const refusal = (verdict: Verdict) => REFUSALS[verdict] ?? sentence(`the rules say: ${verdict}`);
+
+const SETBACKS: Partial<Record<Reason, string>> = {
+  unreachable: "cannot be reached",
+  silent: "is slow to answer",
+  forged: "gave an answer that failed its check",
+  "wrong-network": "belongs to a different network",
+  "wrong-key": "does not know this key as the account's",
+  "too-many": "asks us to slow down",
+  overloaded: "is busy, or cannot reach enough of the others",
+  "not-ready": "is starting or catching up",
+  behind: "has fallen behind",
+  "already-used": "has no receipt for it",
+  "not-found": "no longer keeps that",
+  "outcome-unknown": "has no word of it yet",
+};
+
+export const setbackWords = ({ node, reason }: { node: string; reason: Reason }) =>
+  `The node at ${hostOf(node)} ${SETBACKS[reason] ?? "would not take it"}.`;
+
+export function complaint(error: unknown): string {
+  if (error instanceof NoAnswer) return `No node could be asked, so nothing was done. ${setbackWords(error.last)}`;
+  return sentence((error as Error).message);
+}
+
+export function receiptFault(error: unknown): string {
+  if (error instanceof Unproved) return `The ${error.check} check failed: ${error.message}.`;
+  return error instanceof Malformed ? `The file is damaged, or is not a receipt: ${error.message}.` : complaint(error);
+}
