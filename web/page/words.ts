@@ -11,7 +11,7 @@ export const sentence = (words: string) => `${words.charAt(0).toUpperCase()}${wo
 export const when = (millis: bigint) =>
   new Date(Number(millis)).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 
-export function describe(operation: Operation): string {
+export function operationWords(operation: Operation): string {
   switch (operation.kind) {
     case "transfer":
       return `Pay ${credits(operation.amount)} to ${accountName(operation.recipient)}`;

@@ -72,7 +72,7 @@ export class SigningKey {
   }
 }
 
-const BLS_CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const BLS_CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const KEYS_BETWEEN_PAUSES = 16;
 const { G2, shortSignatures } = bls12_381;
 

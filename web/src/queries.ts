@@ -6,8 +6,10 @@ import { prove } from "./unproved.ts";
 import { bytes, type Codec, type Decoded, decode, equal, list, record, union, varint } from "./wire.ts";
 
 const Extent = record({ count: varint, root: Hash });
-const Summary = record({ accounts: Extent, spaces: Extent, posts: Extent, governance: Extent });
-type Summary = Decoded<typeof Summary>;
+export const Summary = record({ accounts: Extent, spaces: Extent, posts: Extent, governance: Extent });
+export type Summary = Decoded<typeof Summary>;
+
+export const stateRoot = (summary: Summary) => labelledHash("commons/state/1", Summary.encode(summary));
 
 export const StateProof = record({
   summary: Summary,
@@ -65,8 +67,11 @@ export const queries = {
 
 /** The caller has checked that the header holds. */
 export function openProof<T>(query: Query<T>, proof: StateProof, header: Header): Reading<T> {
-  const stateRoot = labelledHash("commons/state/1", Summary.encode(proof.summary));
-  prove(equal(stateRoot, header.stateRoot), "state", "the answer is not from the state that the nodes signed");
+  prove(
+    equal(stateRoot(proof.summary), header.stateRoot),
+    "state",
+    "the answer is not from the state that the nodes signed",
+  );
   const leaves = new Leaves(proof);
   const value = query.answer(leaves);
   leaves.requireSpent();

@@ -1,7 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { accountName, type Entry, signerIndices, toHex, Verifier } from "../../src/index.ts";
 import { Card, Field, FileDrop, Form } from "../parts.tsx";
-import { describe, figure, receiptFault, refusal, when } from "../words.ts";
+import { figure, operationWords, receiptFault, refusal, when } from "../words.ts";
 
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
 
@@ -68,7 +68,7 @@ function Finding({ verifier, entry: { action, receipt } }: { verifier: Verifier;
         <dt>Who</dt>
         <dd>Account {accountName(action.signer)}</dd>
         <dt>What</dt>
-        <dd>{describe(action.operation)}</dd>
+        <dd>{operationWords(action.operation)}</dd>
         {!isDone && (
           <>
             <dt>Why not</dt>

@@ -2,7 +2,7 @@ import { accountName, type Entry } from "../../src/index.ts";
 import type { Errand } from "../outbox.ts";
 import { ReceiptButton } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { describe, figure, refusal, setbackWords, when } from "../words.ts";
+import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
 
 interface Report {
   readonly tone: "waiting" | "good" | "bad";
@@ -60,7 +60,7 @@ export function Errands({ session: { outbox, connection } }: { session: Session 
         return (
           <div key={errand.id} class={`errand is-${tone}`}>
             <span class="grow">
-              <strong class={tone}>{headline}:</strong> {describe(errand.action.operation)}
+              <strong class={tone}>{headline}:</strong> {operationWords(errand.action.operation)}
               <small>{detail}</small>
             </span>
             {errand.fate.kind === "receipted" && <ReceiptButton client={connection.client} entry={errand.fate.entry} />}

@@ -68,7 +68,6 @@ export function Graph({ graph }: { graph: GraphJson }) {
   const height = TOP + LANE_HEIGHT * (graph.drawnSeats.length - 0.5);
   return (
     <>
-      {/* biome-ignore lint/a11y/noNoninteractiveTabindex: on a phone it scrolls, which a keyboard must be able to do too */}
       <figure class="graph" tabindex={0}>
         <svg viewBox={`0 0 ${WIDTH} ${height}`} role="img" aria-label={`The newest events, up to round ${graph.round}`}>
           {bands(dots).map(({ round, left, width }) => (

@@ -4,7 +4,7 @@ import type { Keyring } from "../keyring.ts";
 import { Card, Field, Focused, Form, ReceiptButton, wholeNumber } from "../parts.tsx";
 import { positionOf } from "../passbook.ts";
 import type { Session } from "../session.ts";
-import { credits, describe, figure, when } from "../words.ts";
+import { credits, figure, operationWords, when } from "../words.ts";
 import { Backup } from "./joining.tsx";
 
 type Transfer = Operation & { kind: "transfer" };
@@ -76,7 +76,8 @@ function Pay({ session }: { session: Session }) {
       {asked ? (
         <Focused>
           <p>
-            <strong>{describe(asked.transfer)}</strong>, of co-op {String(asked.coop)}? A payment cannot be taken back.
+            <strong>{operationWords(asked.transfer)}</strong>, of co-op {String(asked.coop)}? A payment cannot be taken
+            back.
           </p>
           <div class="row">
             <Form button="Pay now" onSubmit={() => session.outbox.send(asked.transfer).then(close)} />

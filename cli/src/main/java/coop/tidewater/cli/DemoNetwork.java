@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The files of a network to try things on: its nodes, and beside them a wallet with everybody's keys. */
@@ -68,10 +69,15 @@ final class DemoNetwork {
                     keys.get(id),
                     ports.api().get(id),
                     ports.peers().get(id),
-                    Map.of()));
+                    otherNodes(ports)));
         }
         wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
         return nodes;
+    }
+
+    private static Map<String, String> otherNodes(Ports ports) {
+        return Map.of(
+                "other-nodes", ports.api().stream().map(api -> "http://" + api).collect(Collectors.joining(" ")));
     }
 
     private Genesis foundState(Roster roster) throws IOException {
@@ -93,11 +99,11 @@ final class DemoNetwork {
 
     /** The roster's addresses are fixed, so where a port has changed the nodes are told of a detour. */
     List<NodeFolder> resume(Genesis genesis, Ports ports) throws IOException {
-        var detours = new HashMap<String, String>();
+        var extra = new HashMap<>(otherNodes(ports));
         for (Seat seat : genesis.roster().seats()) {
             String address = ports.peers().get(seat.id()).toString();
             if (!address.equals(seat.address())) {
-                detours.put("dial." + seat.id(), address);
+                extra.put("dial." + seat.id(), address);
             }
         }
         var nodes = new ArrayList<NodeFolder>();
@@ -113,7 +119,7 @@ final class DemoNetwork {
                             folder.foundingState(),
                             ports.api().get(id),
                             ports.peers().get(id),
-                            detours);
+                            extra);
         }
         wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
         return nodes;

@@ -182,9 +182,12 @@ public final class Hashgraph {
                 : held.vertices.stream().map(vertex -> vertex.event).toList();
     }
 
-    /** The judges of a round that is held and was decided here. */
-    List<Event> judgesOf(long round) {
-        return rounds.get(round).judges.stream().map(vertex -> vertex.event).toList();
+    /** The judges of a round; none unless it is held and was decided here. */
+    public List<Event> judgesOf(long round) {
+        Round held = rounds.find(round);
+        return held == null
+                ? List.of()
+                : held.judges.stream().map(vertex -> vertex.event).toList();
     }
 
     /**

@@ -65,6 +65,12 @@ final class History {
         }
     }
 
+    Optional<Block> blockAt(long position, long newestHeight) {
+        return block(firstHeightReaching(position, newestHeight))
+                .filter(block -> block.header().firstPosition() <= position
+                        && position <= block.header().position());
+    }
+
     Optional<Block> block(long height) {
         return certifiedHeader(height)
                 .flatMap(header -> disk.get(Table.BLOCK_BODIES, height).map(body -> new Block(header, body)));

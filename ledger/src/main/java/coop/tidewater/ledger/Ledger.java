@@ -313,6 +313,11 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
                 : reading(() -> vault.history().stateHashAt(position, newest.height()));
     }
 
+    /** The block with the action at that position; empty if it is not yet certified here, or is not kept. */
+    public Optional<Block> blockAt(long position) {
+        return reading(() -> vault.history().blockAt(position, certified().header().height()));
+    }
+
     @Override
     public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
         return reading(() -> vault.history().epochChanges(fromEpoch, maxCount));

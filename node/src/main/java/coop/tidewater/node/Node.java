@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.clock = tap.clock(new SystemClock(config.clockOffsetMillis()));
         this.loop = new ReplicaLoop(threads, clock, tap);
-        this.host = tap.host(new ReplicaHost(config.id(), loop, threads));
+        this.host = tap.host(new ReplicaHost(config.id(), config.otherNodes(), loop, threads));
     }
 
     /**

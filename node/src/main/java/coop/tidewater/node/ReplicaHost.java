@@ -1,6 +1,7 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.core.Glimpse;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Submission;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -9,10 +10,11 @@ import coop.tidewater.protocol.event.Item;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The replica as the API sees it, from other threads. */
-record ReplicaHost(int id, ReplicaLoop loop, Threads threads) implements Host {
+record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads threads) implements Host {
     @Override
     public NodeStatus status() {
         Optional<String> halt = threads.haltReason();
@@ -42,6 +44,13 @@ record ReplicaHost(int id, ReplicaLoop loop, Threads threads) implements Host {
                 refused.accept(left);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Glimpse> glimpse() {
+        var glimpse = new CompletableFuture<Glimpse>();
+        loop.post(replica -> glimpse.complete(replica.glimpse()));
+        return glimpse;
     }
 
     @Override

@@ -48,6 +48,16 @@ final class ApiMetrics {
                 .register(registry);
     }
 
+    long receiptsGiven() {
+        return receipts.getLongValue();
+    }
+
+    double secondsWaitedForReceipts() {
+        return receiptWait.collect().getDataPoints().stream()
+                .mapToDouble(waits -> waits.getSum())
+                .sum();
+    }
+
     void answered(Ticket ticket, Response response, long nowNanos) {
         switch (response) {
             case Response.Receipted _

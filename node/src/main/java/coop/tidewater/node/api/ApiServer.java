@@ -61,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
     private final Reads reads;
     private final Pages pages;
     private final ApiMetrics metrics;
+    private final Gallery gallery;
     private final Lane.Destination toIntake;
     private final Lane.Destination toQuickReads;
     private final Lane.Destination toReads;
@@ -76,6 +77,7 @@ public final class ApiServer implements AutoCloseable {
         this.reads = new Reads(ledger, host, heldReads, desk::size);
         this.pages = new Pages(ledger, host, registry);
         this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
+        this.gallery = new Gallery(ledger, host, metrics);
         this.toIntake = new Lane.Destination(signaturePool, new Intake(ledger, host, reads, desk)::serve);
         // What is in memory is read on the I/O thread: to wake another would cost more than the read.
         this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
@@ -174,7 +176,7 @@ public final class ApiServer implements AutoCloseable {
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
                         new WholeRequests(),
-                        new Router(caller, ledger, pages, readers),
+                        new Router(caller, ledger, pages, gallery, readers),
                         caller);
     }
 
@@ -184,5 +186,6 @@ public final class ApiServer implements AutoCloseable {
         io.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).syncUninterruptibly();
         deskThread.close();
         readers.close();
+        gallery.close();
     }
 }

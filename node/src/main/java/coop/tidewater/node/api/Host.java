@@ -1,10 +1,12 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.node.core.Glimpse;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the API needs of the node that it serves. Any thread may call these, and none of them blocks. */
@@ -16,6 +18,11 @@ public interface Host {
 
     /** These actions have their receipts or can never have one, so they need not be sent again. */
     void settle(List<Item> actions);
+
+    CompletableFuture<Glimpse> glimpse();
+
+    /** Where else the members' page may turn. The roster does not say: its addresses are for peers. */
+    List<String> otherNodes();
 
     /** What the client is to be sent, if anything. Only a test's liar has reason to change it. */
     default Optional<Response> release(Response response) {

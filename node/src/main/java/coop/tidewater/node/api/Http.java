@@ -18,7 +18,10 @@ import tools.jackson.databind.JsonNode;
 final class Http {
     static final String JSON = "application/json";
     static final String JSON_LINES = "application/x-ndjson";
+    static final String EVENT_STREAM = "text/event-stream";
     static final String BINARY = "application/octet-stream";
+
+    private static final int PREFLIGHT_MEMORY_SECONDS = 7_200;
 
     private Http() {}
 
@@ -55,7 +58,8 @@ final class Http {
         var response = whole(200, "text/plain", new byte[0]);
         response.headers()
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
-                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Content-Type");
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Content-Type, Last-Event-ID")
+                .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MEMORY_SECONDS);
         return response;
     }
 
@@ -65,6 +69,7 @@ final class Http {
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .set("x-content-type-options", "nosniff");
         return response;
     }

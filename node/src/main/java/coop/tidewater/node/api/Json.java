@@ -70,7 +70,7 @@ final class Json {
                 .put("refused", code.isRefusal());
     }
 
-    private static ObjectNode of(Receipt receipt) {
+    static ObjectNode of(Receipt receipt) {
         Outcome outcome = receipt.outcome();
         ObjectNode json = object().put("actionId", receipt.actionId().toString())
                 .put("position", receipt.position())

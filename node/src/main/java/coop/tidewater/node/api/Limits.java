@@ -44,6 +44,28 @@ final class Limits {
 
     static final int EPOCHS_PER_ANSWER = 16;
 
+    /** Statements, feeds and pictures of the graph get this much between them, however many people ask. */
+    static final int ONLOOKER_PERCENT_OF_A_CORE = 25;
+
+    static final int ONLOOKER_BYTES_PER_SECOND = 2 << 20;
+    static final int MAX_WAITING_ONLOOKERS = 64;
+    static final int MAX_FEEDS = 32;
+
+    /** How much one feed sends before the next onlooker has a turn. */
+    static final int FEED_TURN_BYTES = 64 << 10;
+
+    /** A page of a statement ends when it has found, or has read, this much. */
+    static final int STATEMENT_ENTRIES = 20;
+
+    static final int STATEMENT_BLOCKS = 512;
+    static final int STATEMENT_BYTES = 16 << 20;
+
+    /** The replica is asked for its graph at most this often. */
+    static final Duration GLIMPSE_INTERVAL = Duration.ofMillis(500);
+
+    static final int DRAWN_SEATS = 10;
+    static final int DRAWN_EVENTS_PER_ROUND = 100;
+
     private Limits() {}
 
     /** Whether there is room for one more, when {@code used} of {@code limit} is taken. */

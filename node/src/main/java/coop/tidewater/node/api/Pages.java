@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What a node serves whatever its phase: its page, its description, its metrics, and the chain of rosters. */
 final class Pages {
@@ -38,6 +39,7 @@ final class Pages {
                 case "/health" -> okUnless(host.status(), NodeStatus.Phase.HALTED::equals);
                 case "/ready" -> okUnless(host.status(), phase -> phase != NodeStatus.Phase.SERVING);
                 case "/v1/genesis" -> Http.json(Json.of(ledger.genesis()));
+                case "/v1/nodes" -> nodes();
                 case "/v1/epochs" -> epochs(target.parameter("from", 0));
                 default -> notFound("GET", target);
             };
@@ -59,6 +61,12 @@ final class Pages {
         return isBad.test(status.phase())
                 ? Http.problem(Reads.notReady(status))
                 : Http.json(Json.object().put("phase", Json.slug(status.phase())));
+    }
+
+    private FullHttpResponse nodes() {
+        ObjectNode json = Json.object().put("network", ledger.genesis().hash().toString());
+        host.otherNodes().forEach(json.putArray("nodes")::add);
+        return Http.json(json);
     }
 
     private FullHttpResponse epochs(long fromEpoch) {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
 
@@ -29,13 +30,15 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final Caller caller;
     private final Ledger ledger;
     private final Pages pages;
+    private final Gallery gallery;
     private final Executor readers;
     private boolean busy;
 
-    Router(Caller caller, Ledger ledger, Pages pages, Executor readers) {
+    Router(Caller caller, Ledger ledger, Pages pages, Gallery gallery, Executor readers) {
         this.caller = caller;
         this.ledger = ledger;
         this.pages = pages;
+        this.gallery = gallery;
         this.readers = readers;
     }
 
@@ -68,15 +71,34 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
                 askOne(channel, binary ? new Request.Submit(new Item(body)) : JsonRequests.action(body));
             case "POST /v1/batch" -> askBatch(channel, target, binary, body);
             case "GET /v1/stream" -> WebSocket.open(channel, request, caller, frameWriter(target));
+            case "GET /v1/feed" -> follow(channel, request, target);
+            case "GET /v1/graph" -> gallery.graph(channel, target, response -> finish(channel, response));
             default -> {
                 switch (method) {
-                    case "GET" ->
-                        target.read().ifPresentOrElse(read -> askOne(channel, read), () -> page(channel, target));
+                    case "GET" -> get(channel, target);
                     case "OPTIONS" -> finish(channel, Http.preflight());
                     default -> finish(channel, Pages.notFound(method, target));
                 }
             }
         }
+    }
+
+    private void get(Channel channel, Target target) {
+        OptionalLong account = target.statementAccount();
+        if (account.isPresent()) {
+            gallery.statement(channel, account.getAsLong(), target, response -> finish(channel, response));
+        } else {
+            target.read().ifPresentOrElse(read -> askOne(channel, read), () -> page(channel, target));
+        }
+    }
+
+    /** A browser that reconnects keeps its URL, and adds the id of the last event that it had. */
+    private void follow(Channel channel, FullHttpRequest request, Target target) {
+        String lastEventId = request.headers().get("last-event-id");
+        long after = lastEventId != null
+                ? Target.number(lastEventId)
+                : target.parameter("after", ledger.certified().header().position());
+        gallery.feed(channel, after, target.accountParameter(), response -> finish(channel, response));
     }
 
     private void askOne(Channel channel, Request request) {

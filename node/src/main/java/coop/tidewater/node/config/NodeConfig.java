@@ -10,8 +10,10 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  *
  * @param foundingState without one, a new node fetches the state from its peers
  * @param listen where peers' connections arrive, which behind a proxy is not the address in the roster
+ * @param otherNodes where clients reach some other nodes, for the members' page to fall back on
  * @param dialFrom the local address of outgoing connections
  * @param detours addresses at which to dial certain peers, by id, instead of those in the roster
  * @param clockOffsetMillis is added to the system's clock
@@ -35,6 +38,7 @@ public record NodeConfig(
         Path dataFolder,
         Address api,
         Address listen,
+        List<String> otherNodes,
         Optional<InetAddress> dialFrom,
         Map<Integer, Address> detours,
         int uplinkMegabits,
@@ -57,6 +61,7 @@ public record NodeConfig(
                 settings.path("data"),
                 settings.required("api", Address::parse),
                 settings.required("listen", Address::parse),
+                settings.optional("other-nodes", NodeConfig::urlsIn).orElse(List.of()),
                 settings.optional("dial-from", InetAddress::ofLiteral),
                 detoursIn(settings),
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
@@ -116,6 +121,16 @@ public record NodeConfig(
             throw new IllegalArgumentException(text + " is neither all nor a size such as 20 GB or 500 MB");
         }
         return Long.parseLong(text.replaceAll("\\D", "")) * (text.endsWith("GB") ? 1_000_000_000 : 1_000_000);
+    }
+
+    private static List<String> urlsIn(String text) {
+        List<String> urls = List.of(text.split("\\s+"));
+        for (String url : urls) {
+            if (!url.matches("https?://.+") || URI.create(url).getHost() == null) {
+                throw new IllegalArgumentException(url + " is not a URL such as https://ledger.example.coop");
+            }
+        }
+        return urls;
     }
 
     private static boolean isShared(String checking) {

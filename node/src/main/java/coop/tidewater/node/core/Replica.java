@@ -246,6 +246,13 @@ public final class Replica {
                 waitingFor);
     }
 
+    public Glimpse glimpse() {
+        return Glimpse.of(
+                epoch.graph(),
+                epoch.roster(),
+                id -> id == context.self() || context.peers().isConnected(id));
+    }
+
     public Tally tally() {
         return context.tally();
     }

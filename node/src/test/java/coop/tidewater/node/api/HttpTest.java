@@ -147,6 +147,10 @@ class HttpTest {
                 "posts/-1",
                 "receipts/ab",
                 "epochs?from=x",
+                "accounts/1-00/statement",
+                "accounts/1/statement?through=x",
+                "feed?after=-1",
+                "graph?first_seat=x",
                 "spaces/0?min_position=",
                 "stream")) {
             assertProblem(get("/v1/" + path), Code.MALFORMED);
@@ -191,12 +195,15 @@ class HttpTest {
                 assertFits(json(response.body()), schema, document);
             }
         }
+        var submitted = post("/v1/actions", asJson(action)).join();
+        assertFits(json(submitted.body()), document.at("/components/schemas/Receipt"), document);
         assertFits(json(get("/nowhere").body()), document.at("/components/schemas/Problem"), document);
         assertThat(get("/metrics").body()).contains("commons_api_reads_total 5.0");
         assertThat(get("/").body()).contains("Commons Ledger");
     }
 
     private static void assertFits(JsonNode value, JsonNode schema, JsonNode document) {
+        assertHasType(value, schema);
         if (schema.has("$ref")) {
             assertFits(value, document.at(schema.get("$ref").asString().substring(1)), document);
         } else if (schema.has("oneOf")) {
@@ -212,6 +219,17 @@ class HttpTest {
                     .isSubsetOf(schema.get("properties").propertyNames());
             value.forEachEntry(
                     (name, field) -> assertFits(field, schema.get("properties").get(name), document));
+        }
+    }
+
+    private static void assertHasType(JsonNode value, JsonNode schema) {
+        if (schema.has("enum")) {
+            assertThat(schema.get("enum").values()).contains(value);
+        } else if (schema.has("type")) {
+            String type = value.isIntegralNumber() ? "integer" : Json.slug(value.getNodeType());
+            assertThat(schema.get("type").toString())
+                    .as("the type of %s", value)
+                    .contains(type);
         }
     }
 

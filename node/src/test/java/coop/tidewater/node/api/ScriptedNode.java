@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.LedgerException;
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
@@ -11,6 +13,7 @@ import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.core.Glimpse;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -22,7 +25,10 @@ import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -172,6 +178,20 @@ final class ScriptedNode implements Host, AutoCloseable {
     @Override
     public void settle(List<Item> actions) {
         settled.addAll(actions);
+    }
+
+    /** No graph is behind this node, so it shows one round with one witness. */
+    @Override
+    public CompletableFuture<Glimpse> glimpse() {
+        var graph = new Hashgraph(ledger.roster().size(), Rules.STANDARD);
+        graph.add(Event.create(
+                network, 0, new Slot(0, 0, 0), List.of(), 0, Payload.EMPTY, hash -> KEY.sign(hash.bytes())));
+        return CompletableFuture.completedFuture(Glimpse.of(graph, ledger.roster(), _ -> true));
+    }
+
+    @Override
+    public List<String> otherNodes() {
+        return List.of("https://ledger.example.coop");
     }
 
     static LedgerException failureOf(CompletableFuture<?> future) {

@@ -181,6 +181,7 @@ class MeshTest {
                     none,
                     address,
                     address,
+                    List.of(),
                     Optional.empty(),
                     Map.of(),
                     1,

@@ -1,0 +1,171 @@
+package coop.tidewater.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The TypeScript library passes the same file, in web/test/vectors.test.ts. */
+class SharedVectorsTest {
+    private static final JsonNode VECTORS = JsonMapper.shared().readTree(Path.of("../docs/vectors.json"));
+    private static final Hash NETWORK = Hash.fromHex(VECTORS.get("network").asString());
+    private static final SigningKey KEY = SigningKey.fromSeed(bytes(VECTORS.get("seed")));
+
+    @TestFactory
+    Stream<DynamicTest> varints() {
+        return each(
+                "varints",
+                vector -> Decoder.whole(bytes(vector.get("given")), Decoder::varint)
+                        .toString());
+    }
+
+    @TestFactory
+    Stream<DynamicTest> accountNames() {
+        return each(
+                "accountNames",
+                vector -> String.valueOf(AccountName.parse(vector.get("given").asString())));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> actions() {
+        return each("actions", vector -> {
+            Action action = Action.of(bytes(vector.get("given")));
+            assertThat(action)
+                    .isEqualTo(Action.sign(
+                            NETWORK,
+                            7,
+                            KEY,
+                            300,
+                            1_800_000_000_000L,
+                            operationCalled(vector.get("name").asString())));
+            assertThat(action.verifies(NETWORK)).isTrue();
+            return action.id().toString();
+        });
+    }
+
+    @Test
+    void verdicts() {
+        assertThat(Arrays.stream(Verdict.values()).map(SharedVectorsTest::words))
+                .isEqualTo(VECTORS.get("verdicts")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList());
+    }
+
+    @TestFactory
+    Stream<DynamicTest> receiptFiles() {
+        return each("receiptFiles", vector -> {
+            var file = ReceiptFile.fromBytes(bytes(vector.get("given")));
+            file.verify(NETWORK);
+            Receipt receipt = file.receipt();
+            return "position " + receipt.position() + ": "
+                    + words(receipt.outcome().verdict());
+        });
+    }
+
+    @TestFactory
+    Stream<DynamicTest> answers() {
+        return each("answers", vector -> {
+            // A verifier of its own: one that has seen a header certified rightly needs no certificate for it again.
+            var verifier = new Verifier(NETWORK);
+            verifier.learn(Decoder.whole(bytes(VECTORS.get("genesis")), Genesis::decode));
+            verifier.learn(Decoder.whole(bytes(VECTORS.get("epochChange")), EpochChange::decode));
+            Answer answer = Decoder.whole(bytes(vector.get("given")), Answer::decode);
+            verifier.verified(answer.anchor()).orElseThrow(() -> LedgerException.forged("the anchor does not hold"));
+            Query<?> query = Decoder.whole(bytes(vector.get("query")), Query::decode);
+            return Checks.reading(query, vector.get("minPosition").asLong(), new Response.Value(answer))
+                    .value()
+                    .map(SharedVectorsTest::summary)
+                    .orElse("none");
+        });
+    }
+
+    private static Operation operationCalled(String name) {
+        return switch (name) {
+            case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE);
+            case "enrol" -> new Operation.Enrol(KEY.publicKey());
+            case "rotateKey" -> new Operation.RotateKey(KEY.publicKey());
+            case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
+            case "invite" -> new Operation.Invite(2, 9);
+            case "join" -> new Operation.Join(2);
+            case "leave" -> new Operation.Leave(2);
+            case "setRole" -> new Operation.SetRole(2, 9, Role.MODERATOR);
+            case "post" -> new Operation.Publish(2, "hello".getBytes(UTF_8));
+            case "erase" -> new Operation.Erase(4);
+            case "appointSteward" -> new Operation.AppointSteward(KEY.publicKey());
+            case "propose" -> new Operation.Propose(new Change.Issue(9, 500));
+            case "approve" -> new Operation.Approve(1);
+            case "enact" -> new Operation.Enact(1);
+            default -> throw new AssertionError(name + " was decoded");
+        };
+    }
+
+    private static String summary(Object value) {
+        return switch (value) {
+            case Account account ->
+                "balance " + account.balance() + ", next number "
+                        + account.used().next();
+            case Space space -> space.name() + ", " + space.members() + " members";
+            case WholePost post -> post.post().isErased() ? "erased" : new String(post.body(), UTF_8);
+            case Governance governance -> "supply " + governance.supply();
+            default -> throw new AssertionError(value);
+        };
+    }
+
+    private static Stream<DynamicTest> each(String kind, Function<JsonNode, String> check) {
+        List<JsonNode> vectors = VECTORS.get(kind).valueStream().toList();
+        assertThat(vectors).isNotEmpty();
+        return vectors.stream()
+                .map(vector -> DynamicTest.dynamicTest(
+                        vector.get("name").asString(),
+                        () -> assertThat(resultOf(check, vector))
+                                .isEqualTo(vector.get("result").asString())));
+    }
+
+    private static String resultOf(Function<JsonNode, String> check, JsonNode vector) {
+        try {
+            return check.apply(vector);
+        } catch (MalformedException | UnprovedException | LedgerException | IllegalArgumentException e) {
+            return "rejected";
+        }
+    }
+
+    private static String words(Verdict verdict) {
+        return verdict.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    private static byte[] bytes(JsonNode hex) {
+        return HexFormat.of().parseHex(hex.asString());
+    }
+}

@@ -1,0 +1,97 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How every seat is doing, and the newest events of as many seats as can be drawn. Only the usher calls it. */
+final class GraphPicture {
+    private final Host host;
+    private final ApiMetrics metrics;
+    private @Nullable Glimpse glimpse;
+    private long glimpsedNanos;
+
+    GraphPicture(Host host, ApiMetrics metrics) {
+        this.host = host;
+        this.metrics = metrics;
+    }
+
+    ObjectNode from(long firstSeat) {
+        Glimpse now = recentGlimpse();
+        List<Glimpse.Creator> creators = now.creators();
+        long below = creators.stream().filter(each -> each.seat() < firstSeat).count();
+        int first = Math.clamp(below, 0, Math.max(0, creators.size() - Limits.DRAWN_SEATS));
+        int end = Math.min(creators.size(), first + Limits.DRAWN_SEATS);
+
+        ObjectNode json = Json.object()
+                .put("round", now.round())
+                .put("receipts", metrics.receiptsGiven())
+                .put("waitedSeconds", metrics.secondsWaitedForReceipts())
+                .set("seats", Json.array(creators, GraphPicture::seat));
+        ArrayNode drawn = json.putArray("drawnSeats");
+        creators.subList(first, end).forEach(creator -> drawn.add(creator.seat()));
+        addEvents(now, first, end, json.putArray("events"));
+        return json;
+    }
+
+    private Glimpse recentGlimpse() {
+        if (glimpse == null || System.nanoTime() - glimpsedNanos > Limits.GLIMPSE_INTERVAL.toNanos()) {
+            glimpse = host.glimpse()
+                    .orTimeout(Limits.MAX_READ_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            glimpsedNanos = System.nanoTime();
+        }
+        return glimpse;
+    }
+
+    private static ObjectNode seat(Glimpse.Creator creator) {
+        ObjectNode json = Json.object()
+                .put("id", creator.seat())
+                .put("connected", creator.isConnected())
+                .putNull("newestRound");
+        creator.newestRound().ifPresent(round -> json.put("newestRound", round));
+        return json;
+    }
+
+    private static void addEvents(Glimpse glimpse, int firstCreator, int endCreator, ArrayNode events) {
+        Map<EventRef, Integer> places = new HashMap<>();
+        for (Glimpse.Round round : glimpse.rounds()) {
+            round.events().stream()
+                    .filter(event -> firstCreator <= event.creator() && event.creator() < endCreator)
+                    .limit(Limits.DRAWN_EVENTS_PER_ROUND)
+                    .forEachOrdered(event -> {
+                        ArrayNode parents = events.addObject()
+                                .put(
+                                        "seat",
+                                        glimpse.creators().get(event.creator()).seat())
+                                .put("round", event.round())
+                                .put("kind", kindOf(event, round))
+                                .put("items", event.payload().count())
+                                .putArray("parents");
+                        event.parents().stream()
+                                .map(places::get)
+                                .filter(Objects::nonNull)
+                                .forEach(parents::add);
+                        places.put(event.ref(), places.size());
+                    });
+        }
+    }
+
+    private static String kindOf(Event event, Glimpse.Round round) {
+        if (!event.slot().isWitness()) {
+            return "plain";
+        }
+        if (round.judges().isEmpty()) {
+            return "undecided";
+        }
+        return round.judges().contains(event) ? "famous" : "not-famous";
+    }
+}

@@ -1,0 +1,110 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath, pathToFileURL } from "node:url";
+import { promisify } from "node:util";
+import { test as base, expect } from "@playwright/test";
+import { Client, Member, type Operation, parseKeyFile, queries } from "../src/index.ts";
+
+const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+const COMMONS = join(ROOT, "commons");
+export const PAGE_ON_DISK = pathToFileURL(
+  join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
+).href;
+
+export const test = base.extend<{ network: Network }>({
+  // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from this pattern
+  network: async ({}, use) => {
+    const network = new Network();
+    try {
+      await network.start(4);
+      await use(network);
+    } finally {
+      await network.stop();
+    }
+  },
+});
+
+/** Real node processes, started as a newcomer would start them. */
+export class Network {
+  readonly folder = mkdtempSync(join(tmpdir(), "commons-web-"));
+  readonly urls: string[] = [];
+  id = "";
+  readonly #processIds: number[] = [];
+  readonly #paused = new Set<number>();
+  #up: ChildProcess | undefined;
+
+  async start(nodes: number): Promise<void> {
+    const options = ["--dir", this.folder, "--nodes", String(nodes), "--port", String(await freePorts(nodes))];
+    const up = spawn(COMMONS, ["up", ...options], { stdio: ["ignore", "pipe", "inherit"] });
+    this.#up = up;
+    for await (const line of createInterface(up.stdout)) {
+      this.id = /^Network (\w+) is up/.exec(line)?.[1] ?? this.id;
+      const [, url, processId] = /node \d+ +(\S+)\/ +process (\d+)/.exec(line) ?? [];
+      if (url && this.urls.push(url)) this.#processIds.push(Number(processId));
+      if (this.urls.length === nodes) return void up.stdout.resume();
+    }
+    throw new Error("the network did not start");
+  }
+
+  signal(node: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {
+    process.kill(this.#processIds[node] as number, signal);
+    if (signal === "SIGSTOP") this.#paused.add(node);
+    else this.#paused.delete(node);
+  }
+
+  async stop(): Promise<void> {
+    for (const node of this.#paused) this.signal(node, "SIGCONT");
+    if (this.#up?.kill()) await once(this.#up, "exit");
+    rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+  }
+
+  keyFile(name: string): string {
+    return join(this.folder, "keys", `${name}.key`);
+  }
+
+  client(): Client {
+    return new Client({ network: this.id, nodes: this.urls });
+  }
+
+  member(name: string, otherAccount?: bigint): Member {
+    const { key, account } = parseKeyFile(readFileSync(this.keyFile(name), "utf8"));
+    return new Member(this.client(), (otherAccount ?? account) as bigint, key);
+  }
+
+  /** Has the first three operators propose, approve and enact a change. */
+  async decide(change: (Operation & { kind: "propose" })["change"]): Promise<void> {
+    const operators = (await this.client().read(queries.governance())).value?.operators ?? [];
+    const [first, ...others] = [0, 1, 2].map((seat) => this.member(`operator${seat}`, operators[seat]?.account)) as [
+      Member,
+      ...Member[],
+    ];
+    const proposal = (await first.act({ kind: "propose", change })).receipt.inclusion.outcome.created as bigint;
+    for (const other of others) await other.act({ kind: "approve", proposal });
+    expect((await first.act({ kind: "enact", proposal })).receipt.inclusion.outcome.verdict).toBe("done");
+  }
+
+  async commons(...words: string[]): Promise<string> {
+    return (await promisify(execFile)(COMMONS, words, { env: { ...process.env, COMMONS_DIR: this.folder } })).stdout;
+  }
+}
+
+/** `commons up` takes a run of ports for clients, and the run 1,000 higher for peers. */
+async function freePorts(count: number): Promise<number> {
+  for (;;) {
+    const first = 20_000 + Math.floor(Math.random() * 10_000);
+    const ports = [...Array(count).keys()].flatMap((node) => [first + node, first + 1_000 + node]);
+    if ((await Promise.all(ports.map(isFree))).every(Boolean)) return first;
+  }
+}
+
+function isFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}

@@ -1,0 +1,56 @@
+import { expect } from "@playwright/test";
+import { test } from "./network.ts";
+import { Person } from "./person.ts";
+import { forgeries, Relay } from "./relay.ts";
+
+test("with only a liar to ask, nothing is shown as saved and no balance is believed", async ({ browser, network }) => {
+  const liar = await Relay.before(network.urls[0]);
+  const alice = await Person.arrive(browser, network, { key: "alice", nodes: [liar.url] });
+  liar.conduct = { forge: forgeries.otherPosition };
+  await alice.pay("1-95", 10);
+
+  for (const forge of [forgeries.otherPosition, forgeries.otherVerdict, forgeries.falseRefusal]) {
+    liar.conduct = { forge };
+    const liesBefore = liar.forged.length;
+    await expect.poll(() => liar.forged.length).toBeGreaterThan(liesBefore + 1);
+    await expect(alice.log).toContainText("Waiting: Pay 10 credits");
+    await expect(alice.log).not.toContainText(/Saved|Refused/);
+  }
+  liar.conduct = { forge: forgeries.riches };
+  await expect(alice.log).toContainText("Saved: Pay 10 credits");
+  await expect(alice.page.getByText("No node is answering")).toBeVisible();
+  await expect(alice.balance).toHaveText("990 credits");
+});
+
+test("without two thirds a payment waits, outlives a reload, and is then made once", async ({ browser, network }) => {
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  network.signal(2, "SIGSTOP");
+  network.signal(3, "SIGSTOP");
+  await alice.pay("1-95", 10);
+  await expect(alice.log).toContainText(/Waiting: Pay 10 credits.*The node at .* Do not do it again/);
+
+  await alice.page.reload();
+  await expect(alice.log).toContainText("Waiting: Pay 10 credits");
+  network.signal(2, "SIGCONT");
+
+  await expect(alice.log).toContainText("Saved: Pay 10 credits");
+  await expect(alice.balance).toHaveText("990 credits");
+  await expect(alice.statement).toHaveCount(1);
+});
+
+test("the network page shows famous witnesses, the wait, and who is missing", async ({ browser, network }) => {
+  const { page } = await Person.arrive(browser, network);
+  await page.getByRole("link", { name: "Network" }).click();
+  await expect(page.getByText("4 of 4")).toBeVisible();
+  await expect(page.locator(".graph .famous").first()).toBeAttached();
+  const alice = network.member("alice");
+  await expect(async () => {
+    await alice.act({ kind: "transfer", recipient: 1n, amount: 1n });
+    await expect(page.getByText(/^\d+\.\d\d s$/)).toBeVisible({ timeout: 2_000 });
+  }).toPass();
+
+  network.signal(3, "SIGKILL");
+
+  await expect(page.getByRole("button", { name: "Node 3" })).toContainText("not connected");
+  await expect(page.getByText("3 of 4")).toBeVisible();
+});

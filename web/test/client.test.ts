@@ -1,0 +1,160 @@
+/** The client against scripted liars, over real HTTP. browser/ has it against real nodes. */
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, test } from "node:test";
+import type { Anchor } from "../src/blocks.ts";
+import { included } from "../src/crypto.ts";
+import { Frame, type Reply } from "../src/frames.ts";
+import {
+  Action,
+  ActionClosed,
+  actionId,
+  Client,
+  feed,
+  NoAnswer,
+  queries,
+  Receipt,
+  SigningKey,
+  signAction,
+  statement,
+  toHex,
+  Verifier,
+} from "../src/index.ts";
+import { concat } from "../src/wire.ts";
+import { Federation, KEY, rosterOf, SEED, TIME, tree, upTo, utf8 } from "./federation.ts";
+
+const coops = new Federation(rosterOf(0n, upTo(4)));
+const done = { verdict: "done", created: undefined } as const;
+const pay = (number: bigint, amount = 1n) =>
+  coops.sign({ kind: "transfer", recipient: 1n, amount }, { signer: 0n, number });
+const [open, used] = [await pay(7n), await pay(3n)];
+
+async function nodeSaying(body: Uint8Array | string): Promise<string> {
+  const server = createServer((_, response) => response.end(body))
+    .listen(0, "127.0.0.1")
+    .unref();
+  after(() => server.closeAllConnections());
+  await once(server, "listening");
+  return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+function replying(reply: Reply, anchor: Anchor): Uint8Array {
+  const frames: Frame[] = [
+    { kind: "genesis", genesis: coops.genesis },
+    { kind: "at", anchor },
+    { kind: "reply", tag: 0n, reply },
+  ];
+  return concat(...frames.map(Frame.encode));
+}
+
+function receiptFor(action: Action): Uint8Array {
+  const { inclusion, block } = coops.receipt(action, done);
+  return replying({ kind: "receipt", inclusion }, block);
+}
+
+const account = (kind: "closed" | "value", header = coops.header()) =>
+  replying({ kind, proof: coops.proof([["accounts", 0]]) }, coops.certify(header));
+
+async function clientOf(...bodies: (Uint8Array | string)[]) {
+  const reasons: string[] = [];
+  const client = new Client({ network: toHex(coops.network), nodes: await Promise.all(bodies.map(nodeSaying)) });
+  await client.verifier.learnGenesis(coops.genesis);
+  return {
+    client,
+    reasons,
+    trying: { patienceMillis: 0, onSetback: ({ reason }: { reason: string }) => reasons.push(reason) },
+  };
+}
+
+test("a receipt is taken only from the node that can prove it", async () => {
+  const lies = [receiptFor(await pay(7n, 2n)), receiptFor(open).slice(0, -1), "", account("value"), account("closed")];
+  const { client, reasons, trying } = await clientOf(...lies, receiptFor(open));
+  assert.equal((await client.submit(open, trying)).inclusion.position, 9_999n);
+  assert.deepEqual(
+    reasons,
+    lies.map(() => "forged"),
+  );
+});
+
+test("a receipt that one node keeps back is fetched from another", async () => {
+  const { client, trying } = await clientOf(account("closed"), receiptFor(used));
+  assert.equal((await client.submit(used, trying)).inclusion.position, 9_999n);
+});
+
+test("a used number is reported once every node has been asked", async () => {
+  const { client, reasons, trying } = await clientOf(account("closed"), "", account("closed"));
+  await assert.rejects(client.submit(used, { ...trying, patienceMillis: Infinity }), new ActionClosed("already-used"));
+  assert.deepEqual(reasons, ["already-used", "forged", "already-used"]);
+});
+
+test("an action has expired only if its number is still free after its time", async () => {
+  const { client, trying } = await clientOf(account("closed", coops.header({ time: TIME + 1n })));
+  await assert.rejects(client.submit(open, trying), new ActionClosed("expired"));
+  await assert.rejects(client.submit(used, trying), new ActionClosed("already-used"));
+});
+
+test("a read never goes behind a receipt", async () => {
+  const { client, trying } = await clientOf(account("value"));
+  assert.equal((await client.read(queries.account(0n), trying)).position, 100n);
+  client.accept({ action: open, receipt: coops.receipt(open, done) });
+  await assert.rejects(client.read(queries.account(0n), trying), NoAnswer);
+});
+
+const entry = { action: toHex(Action.encode(open)), proof: toHex(Receipt.encode(coops.receipt(open, done))) };
+
+test("a statement cannot repeat a payment, or borrow one", async () => {
+  const page = (...entries: unknown[]) => JSON.stringify({ entries, rest: 0 });
+  const { client, reasons, trying } = await clientOf(page(entry, entry), page(entry));
+  assert.equal((await statement(client, 1n, 0n, 10_000n, trying)).entries.length, 1);
+  assert.deepEqual(reasons, ["forged"]);
+  await assert.rejects(statement(client, 2n, 0n, 10_000n, trying), NoAnswer);
+});
+
+test("a feed cannot skip an action", async () => {
+  const { client } = await clientOf(`data: ${JSON.stringify(entry)}\n\n`);
+  const firstAfter = async (position: bigint) => {
+    const stop = new AbortController();
+    for await (const { receipt } of feed(client, position, { signal: stop.signal, onSetback: () => stop.abort() })) {
+      return receipt.inclusion.position;
+    }
+  };
+  assert.equal(await firstAfter(9_998n), 9_999n);
+  assert.equal(await firstAfter(9_997n), undefined);
+});
+
+test("no changed byte of a receipt file goes unnoticed", async () => {
+  const file = coops.file(open, coops.receipt(open, done));
+  const verifier = new Verifier(coops.network);
+  await verifier.checkReceiptFile(file);
+  for (const at of upTo(file.length)) {
+    await assert.rejects(verifier.checkReceiptFile(file.with(at, (file[at] ?? 0) ^ 1)), `byte ${at}`);
+  }
+});
+
+test("a path fits its own leaf and no other place, in trees of every shape", () => {
+  for (const size of upTo(20).slice(1)) {
+    const leaves = upTo(size).map((index) => utf8(`leaf ${index}`));
+    leaves.forEach((leaf, index) => {
+      const { root, path } = tree(leaves, index);
+      const places = upTo(size + 1).filter((place) => included(leaf, BigInt(place), BigInt(size), path, root));
+      assert.deepEqual(places, [index]);
+    });
+  }
+});
+
+test("the protocol's example is signed alike with WebCrypto and without", async (context) => {
+  const page = readFileSync(new URL("../../docs/PROTOCOL.md", import.meta.url), "utf8");
+  context.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("not offered")));
+  for (const key of [KEY, new SigningKey(SEED)]) {
+    const intention = {
+      signer: 7n,
+      number: 3n,
+      expiry: 0n,
+      operation: { kind: "transfer", recipient: 9n, amount: 300n },
+    } as const;
+    assert.ok(page.includes(toHex(actionId(await signAction(new Uint8Array(32).fill(0xaa), key, intention)))));
+  }
+});

@@ -1,0 +1,156 @@
+/** A whole network's secret keys in one place, so that tests can have anything certified, true or not. */
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { type Action, actionId, type Operation, Outcome, signAction } from "../src/actions.ts";
+import {
+  blockHash,
+  type CertifiedHeader,
+  type EpochChange,
+  type Genesis,
+  genesisHeader,
+  type Header,
+  networkId,
+  type Roster,
+  rosterHash,
+  supermajority,
+} from "../src/blocks.ts";
+import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
+import { type StateProof, type Summary, stateRoot } from "../src/queries.ts";
+import { RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";
+import { Account, Governance, Post, Space } from "../src/state.ts";
+import { concat } from "../src/wire.ts";
+
+export const SEED = new Uint8Array(32).fill(1);
+export const KEY = new SigningKey(SEED);
+export const TIME = 1_800_000_000_000n;
+export const utf8 = (words: string) => new TextEncoder().encode(words);
+export const upTo = (count: number) => [...Array(count).keys()];
+
+const { G2, fields, shortSignatures } = bls12_381;
+const secretOf = (id: bigint) => fields.Fr.create(bytesToNumberBE(labelledHash(`block key ${id}`)));
+
+export function rosterOf(epoch: bigint, ids: number[]): Roster {
+  const seats = ids.map(BigInt).map((id) => ({
+    id,
+    nodeKey: new SigningKey(labelledHash(`node key ${id}`)).publicKey,
+    blockKey: G2.Point.BASE.multiply(secretOf(id)).toBytes(),
+    operatorKey: new SigningKey(labelledHash(`operator key ${id}`)).publicKey,
+    address: `node${id}.example:9700`,
+  }));
+  return { epoch, seats };
+}
+
+/** RFC 6962's recursive definition, where the library has the iterative check. */
+export function tree(leaves: Uint8Array[], index = 0): { root: Uint8Array; path: Uint8Array[] } {
+  if (leaves.length === 1) return { root: hash(Uint8Array.of(0), ...leaves), path: [] };
+  const split = 2 ** Math.ceil(Math.log2(leaves.length) - 1);
+  const [left, right] = [tree(leaves.slice(0, split), index), tree(leaves.slice(split), index - split)];
+  const path = index < split ? [...left.path, right.root] : [...right.path, left.root];
+  return { root: hash(Uint8Array.of(1), left.root, right.root), path };
+}
+
+/** Three accounts that have used the numbers 2 to 4 and 9, one space, and two posts of which the first is erased. */
+function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
+  const used = {
+    retiredBelow: 1n,
+    ranges: [
+      { from: 2n, until: 5n },
+      { from: 9n, until: 10n },
+    ],
+  };
+  const account = {
+    key: KEY.publicKey,
+    coop: 0n,
+    steward: false,
+    used,
+    roles: [{ space: 0n, role: "admin" }],
+  } as const;
+  const post = { space: 0n, author: 0n, time: TIME };
+  const operators = roster.seats.map(({ id }) => ({ seatId: id, account: 3n + id }));
+  const council = { proposalCount: 0n, proposals: [], convictions: [], lastSuspensionTime: 0n };
+  return {
+    accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
+    spaces: [Space.encode({ name: "Garden", open: true, members: 3n, admins: 3n, posts: 2n, newestPost: 1n })],
+    posts: [
+      Post.encode({ ...post, previous: undefined, bodyHash: undefined }),
+      Post.encode({ ...post, previous: 0n, bodyHash: hash(utf8("The beans are up")) }),
+    ],
+    governance: [Governance.encode({ roster, supply: 2n ** 60n + 31n, operators, ...council })],
+  };
+}
+
+export class Federation {
+  readonly genesis: Genesis;
+  readonly network: Uint8Array;
+  readonly #state: ReturnType<typeof smallState>;
+  readonly #summary: Summary;
+
+  constructor(readonly roster: Roster) {
+    this.#state = smallState(roster);
+    const extents = Object.entries(this.#state).map(([name, records]) => [
+      name,
+      { count: BigInt(records.length), root: tree(records).root },
+    ]);
+    this.#summary = Object.fromEntries(extents);
+    const discipline = { suspends: true, gatherMillis: 2_000n, intervalMillis: 60_000n };
+    this.genesis = { name: "Vectors", roster, time: TIME, ...discipline, stateRoot: stateRoot(this.#summary) };
+    this.network = networkId(this.genesis);
+  }
+
+  sign(operation: Operation, intention: Partial<Action> = {}): Promise<Action> {
+    return signAction(this.network, KEY, { signer: 7n, number: 300n, expiry: TIME, operation, ...intention });
+  }
+
+  header(changes: Partial<Header> = {}): Header {
+    return { ...genesisHeader(this.genesis), height: 5n, round: 4n, position: 100n, ...changes };
+  }
+
+  /** By default, the fewest that are enough sign, from the end of the roster. */
+  certify(
+    header: Header,
+    roster = this.roster,
+    indices = upTo(roster.seats.length).slice(-supermajority(roster.seats.length)),
+  ): CertifiedHeader {
+    const secret = indices.reduce((sum, index) => fields.Fr.add(sum, secretOf(roster.seats[index]?.id ?? 0n)), 0n);
+    const signature = shortSignatures.hash(blockHash(this.network, header), BLS_CIPHERSUITE).multiply(secret).toBytes();
+    const bytesOfBits = upTo((Math.max(...indices) >> 3) + 1);
+    const signers = bytesOfBits.map((at) =>
+      indices.reduce((bits, index) => (index >> 3 === at ? bits | (1 << (index & 7)) : bits), 0),
+    );
+    return { header, certificate: { signers: Uint8Array.from(signers), signature } };
+  }
+
+  handOver(next: Roster): EpochChange {
+    return { last: this.certify(this.header({ nextRoster: rosterHash(next) })), next };
+  }
+
+  /** The action is the last but one of a block that ends at position 10,000. */
+  receipt(action: Action, outcome: Outcome, { roster = this.roster, actions = 7 } = {}): Receipt {
+    const leaves: Uint8Array[] = upTo(actions).map((index) => labelledHash(`another action ${index}`));
+    leaves[actions - 2] = concat(actionId(action), Outcome.encode(outcome));
+    const { root, path } = tree(leaves, actions - 2);
+    const header = this.header({
+      epoch: roster.epoch,
+      height: 4n + 2n * roster.epoch,
+      position: 10_000n,
+      actionCount: BigInt(actions),
+      actionsRoot: root,
+    });
+    return {
+      inclusion: { actionId: actionId(action), position: 9_999n, outcome, path },
+      block: this.certify(header, roster),
+    };
+  }
+
+  file(action: Action, receipt: Receipt, changes: EpochChange[] = [], genesis = this.genesis): Uint8Array {
+    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis, changes, action, receipt });
+  }
+
+  proof(lookUps: [keyof Summary, number][], body = ""): StateProof {
+    const leaves = lookUps.map(([array, index]) => ({
+      record: this.#state[array][index] as Uint8Array,
+      path: tree(this.#state[array], index).path,
+    }));
+    return { summary: this.#summary, leaves, body: utf8(body) };
+  }
+}

@@ -1,0 +1,69 @@
+/** The Java client passes the same file, in SharedVectorsTest. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
+import { Anchor, EpochChange, Genesis } from "../src/blocks.ts";
+import { Malformed, parseAccountName, type Query, queries, SigningKey, Unproved, Verifier } from "../src/index.ts";
+import { Question, StateProof } from "../src/queries.ts";
+import { type Account, type Governance, nextFreeNumber, type Space, type WholePost } from "../src/state.ts";
+import { decode, fromHex, record, toHex, varint } from "../src/wire.ts";
+
+interface Vector {
+  readonly name: string;
+  readonly given: string;
+  readonly result: string;
+  readonly query: string;
+  readonly minPosition: number;
+}
+
+const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors.json", import.meta.url), "utf8"));
+
+function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
+  for (const vector of vectors[kind] as Vector[]) {
+    test(`${kind}: ${vector.name}`, async () => {
+      const result = await check(vector).catch((error) => {
+        if (error instanceof Malformed || error instanceof Unproved || error instanceof RangeError) return "rejected";
+        throw error;
+      });
+      assert.equal(String(result), vector.result);
+    });
+  }
+}
+
+each("varints", async ({ given }) => decode(varint, fromHex(given)));
+each("accountNames", async ({ given }) => parseAccountName(given));
+test("verdicts", () => assert.deepEqual(VERDICTS, vectors.verdicts));
+
+each("actions", async ({ given }) => {
+  const action = decode(Action, fromHex(given));
+  const again = await signAction(fromHex(vectors.network), new SigningKey(fromHex(vectors.seed)), action);
+  assert.equal(toHex(Action.encode(again)), given);
+  return toHex(actionId(action));
+});
+
+each("receiptFiles", async ({ given }) => {
+  const { inclusion } = (await Verifier.of(vectors.network).checkReceiptFile(fromHex(given))).receipt;
+  return `position ${inclusion.position}: ${inclusion.outcome.verdict}`;
+});
+
+type Found = Account | Space | WholePost | Governance | undefined;
+
+each("answers", async ({ given, query, minPosition }) => {
+  const verifier = Verifier.of(vectors.network);
+  await verifier.learnGenesis(decode(Genesis, fromHex(vectors.genesis)));
+  await verifier.learnEpoch(decode(EpochChange, fromHex(vectors.epochChange)));
+  const { proof, anchor } = decode(record({ proof: StateProof, anchor: Anchor }), fromHex(given));
+  const question = decode(Question, fromHex(query));
+  const asked: Query<Found> =
+    question.kind === "governance" ? queries.governance() : queries[question.kind](question.number);
+  return summary(verifier.checkAnswer(asked, proof, anchor, BigInt(minPosition)).value);
+});
+
+function summary(value: Found): string {
+  if (!value) return "none";
+  if ("balance" in value) return `balance ${value.balance}, next number ${nextFreeNumber(value.used)}`;
+  if ("name" in value) return `${value.name}, ${value.members} members`;
+  if ("supply" in value) return `supply ${value.supply}`;
+  return value.body ? new TextDecoder().decode(value.body) : "erased";
+}

@@ -1,0 +1,197 @@
+/** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
+import { writeFileSync } from "node:fs";
+import { Action, actionId, type Operation, VERDICTS } from "../src/actions.ts";
+import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
+import { type Query, Question, queries, StateProof } from "../src/queries.ts";
+import type { Receipt } from "../src/receipts.ts";
+import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
+import { Federation, KEY, rosterOf, SEED, utf8 } from "./federation.ts";
+
+const REJECTED = "rejected";
+const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
+const successors = rosterOf(1n, [2, 3, 7, 8, 9]);
+const change = coops.handOver(successors);
+
+const vector = (name: string, given: string | Uint8Array, result = REJECTED) => ({
+  name,
+  given: typeof given === "string" ? given : toHex(given),
+  result,
+});
+
+async function actions() {
+  const key = KEY.publicKey;
+  const operations: Operation[] = [
+    { kind: "transfer", recipient: 9n, amount: MAX_VARINT },
+    { kind: "enrol", key },
+    { kind: "rotateKey", key },
+    { kind: "createSpace", name: "\uFEFFGärten 🌱", open: true },
+    { kind: "invite", space: 2n, member: 9n },
+    { kind: "join", space: 2n },
+    { kind: "leave", space: 2n },
+    { kind: "setRole", space: 2n, member: 9n, role: "moderator" },
+    { kind: "post", space: 2n, body: utf8("hello") },
+    { kind: "erase", post: 4n },
+    { kind: "appointSteward", key },
+    { kind: "propose", change: { kind: "issue", recipient: 9n, amount: 500n } },
+    { kind: "approve", proposal: 1n },
+    { kind: "enact", proposal: 1n },
+  ];
+  const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
+  const join = toHex(Action.encode(await coops.sign({ kind: "join", space: 2n })));
+  const withOperation = (hex: string) => join.slice(0, -132) + hex + join.slice(-128);
+  return [
+    ...signed.map((action) => vector(action.operation.kind, Action.encode(action), toHex(actionId(action)))),
+    vector("another version", `02${join.slice(2)}`),
+    vector("a byte short", join.slice(0, -2)),
+    vector("a byte over", `${join}00`),
+    vector("an unknown operation", withOperation("0f02")),
+    vector("a transfer of nothing", withOperation("010900")),
+    vector("a flag of 2", withOperation("04014102")),
+    vector("a name that is not UTF-8", withOperation("0403eda08001")),
+    vector("a name of 101 bytes", withOperation(`0465${"41".repeat(101)}01`)),
+    vector("the role of being invited", withOperation("08020900")),
+    vector("an empty post", withOperation("090200")),
+  ];
+}
+
+async function receiptFiles() {
+  const action = await coops.sign({ kind: "transfer", recipient: 9n, amount: 25n });
+  const larger = await coops.sign({ kind: "transfer", recipient: 9n, amount: 2500n });
+  const done = { verdict: "done", created: undefined } as const;
+  const good = coops.receipt(action, done);
+  const refused = coops.receipt(action, { verdict: "insufficient funds", created: undefined });
+  const later = coops.receipt(action, done, { roster: successors });
+  const usurpers = rosterOf(1n, [20, 21, 22, 23]);
+  const { header, certificate } = good.block;
+  const included = (changes: Partial<Receipt["inclusion"]>, base = good) =>
+    coops.file(action, { ...base, inclusion: { ...base.inclusion, ...changes } });
+  const headed = (block: Receipt["block"]) => coops.file(action, { ...good, block });
+  const certified = (changes: Partial<Certificate>) => headed({ header, certificate: { ...certificate, ...changes } });
+  return [
+    vector("done", coops.file(action, good), "position 9999: done"),
+    vector("refused", coops.file(action, refused), "position 9999: insufficient funds"),
+    vector("of the next epoch", coops.file(action, later, [change]), "position 9999: done"),
+    vector("another action", coops.file(larger, good)),
+    vector("a refusal turned to done", included({ outcome: done }, refused)),
+    vector("another position", included({ position: 9_998n })),
+    vector("a position beyond the block", included({ position: 10_001n })),
+    vector("a path with a hash to spare", included({ path: [...good.inclusion.path, header.previous] })),
+    vector("another time", headed({ header: { ...header, time: header.time + 1n }, certificate })),
+    vector("too few signers", headed(coops.certify(header, coops.roster, [0, 1]))),
+    vector("a signer who did not sign", certified({ signers: Uint8Array.of(0b1111) })),
+    vector("a signer beyond the roster", certified({ signers: Uint8Array.of(0b11110) })),
+    vector("the identity as signature", certified({ signature: concat(Uint8Array.of(0xc0), new Uint8Array(47)) })),
+    vector("a signature that is no point", certified({ signature: new Uint8Array(48).fill(0x9f) })),
+    vector("another genesis", coops.file(action, good, [], { ...coops.genesis, name: "Other" })),
+    vector("a missing change of epoch", coops.file(action, later)),
+    vector("a change of epoch too many", coops.file(action, good, [change])),
+    vector(
+      "a roster that seated itself",
+      coops.file(action, coops.receipt(action, done, { roster: usurpers }), [{ ...change, next: usurpers }]),
+    ),
+    vector("a byte over", concat(coops.file(action, good), Uint8Array.of(0))),
+  ];
+}
+
+function answers() {
+  const at = (changes: Partial<Header>) => coops.certify(coops.header(changes));
+  const answer = (
+    name: string,
+    query: Query<unknown>,
+    proof: StateProof,
+    result?: string,
+    anchor: Anchor = at({}),
+    minPosition = 0,
+  ) => ({
+    ...vector(name, concat(StateProof.encode(proof), Anchor.encode(anchor)), result),
+    query: toHex(Question.encode(query.question)),
+    minPosition,
+  });
+  const [second, proof, balance] = [queries.account(1n), coops.proof([["accounts", 1]]), "balance 20, next number 10"];
+  const words = "The beans are up";
+  return [
+    answer("an account", second, proof, balance, at({}), 100),
+    answer(
+      "a balance beyond a double",
+      queries.account(2n),
+      coops.proof([["accounts", 2]]),
+      "balance 1152921504606846977, next number 10",
+    ),
+    answer("no such account", queries.account(3n), coops.proof([]), "none"),
+    answer("a space", queries.space(0n), coops.proof([["spaces", 0]]), "Garden, 3 members"),
+    answer(
+      "the newest post",
+      queries.newestPost(0n),
+      coops.proof(
+        [
+          ["spaces", 0],
+          ["posts", 1],
+        ],
+        words,
+      ),
+      words,
+    ),
+    answer("an erased post", queries.post(0n), coops.proof([["posts", 0]]), "erased"),
+    answer("governance", queries.governance(), coops.proof([["governance", 0]]), "supply 1152921504606847007"),
+    answer("at the genesis", second, proof, balance, { header: genesisHeader(coops.genesis), certificate: undefined }),
+    answer(
+      "in the next epoch",
+      second,
+      proof,
+      balance,
+      coops.certify(coops.header({ epoch: 1n, height: 6n }), successors),
+    ),
+    answer("another account", second, coops.proof([["accounts", 2]])),
+    answer("an account denied", second, coops.proof([])),
+    answer(
+      "a leaf to spare",
+      second,
+      coops.proof([
+        ["accounts", 1],
+        ["accounts", 2],
+      ]),
+    ),
+    answer("a changed post", queries.post(1n), coops.proof([["posts", 1]], "The beans are dead")),
+    answer("an erased post restored", queries.post(0n), coops.proof([["posts", 0]], words)),
+    answer(
+      "an older post as the newest",
+      queries.newestPost(0n),
+      coops.proof([
+        ["spaces", 0],
+        ["posts", 0],
+      ]),
+    ),
+    answer("another state", second, proof, REJECTED, at({ stateRoot: SEED })),
+    answer("below the position asked for", second, proof, REJECTED, at({}), 101),
+    answer("without a certificate", second, proof, REJECTED, { header: coops.header(), certificate: undefined }),
+    answer("by a roster whose epoch had ended", second, proof, REJECTED, at({ height: 6n })),
+  ];
+}
+
+const vectors = {
+  network: toHex(coops.network),
+  genesis: toHex(Genesis.encode(coops.genesis)),
+  epochChange: toHex(EpochChange.encode(change)),
+  seed: toHex(SEED),
+  verdicts: VERDICTS,
+  varints: [
+    vector("zero", "00", "0"),
+    vector("two bytes", "ac02", "300"),
+    vector("the largest", "ffffffffffffffff7f", "9223372036854775807"),
+    vector("padded", "8000"),
+    vector("unfinished", "ac"),
+    vector("ten bytes", "80808080808080808001"),
+  ],
+  accountNames: [
+    vector("the first", "0-98", "0"),
+    vector("an ordinary one", "1042-76", "1042"),
+    vector("a check below ten", "30-08", "30"),
+    vector("a check without its zero", "30-8"),
+    vector("two digits swapped", "1024-76"),
+    vector("no check", "1042"),
+  ],
+  actions: await actions(),
+  receiptFiles: await receiptFiles(),
+  answers: answers(),
+};
+writeFileSync(new URL("../../docs/vectors.json", import.meta.url), `${JSON.stringify(vectors, undefined, 1)}\n`);
