@@ -23,7 +23,9 @@ export class Crowd {
 
   static async gather(network: Network): Promise<Crowd> {
     await network.decide({ kind: "issue", recipient: CAROL, amount: BigInt(PAYMENTS_PER_BURST * MAX_BURSTS) });
-    return new Crowd(network);
+    const crowd = new Crowd(network);
+    network.stopping.signal.addEventListener("abort", () => crowd.#disperse());
+    return crowd;
   }
 
   /** Stops, checks that each payment was made exactly once, and gives the whole order. */
@@ -34,14 +36,14 @@ export class Crowd {
     const balance = async () => (await client.read(queries.account(STEWARD))).value?.balance;
     await expect.poll(balance).toBe(1000n + BigInt(this.#sent.length));
     await expect.poll(() => this.#followed.length).toBeGreaterThanOrEqual(Number(client.position));
-    this.disperse();
+    this.#disperse();
     await this.#following;
     const carols = this.#followed.filter(({ action }) => action.signer === CAROL);
     expect(carols.map(({ action }) => toHex(actionId(action))).sort()).toEqual(this.#sent.sort());
     return this.#followed;
   }
 
-  disperse(): void {
+  #disperse(): void {
     this.#leaving.abort();
     this.#closing.abort();
   }

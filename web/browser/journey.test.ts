@@ -8,40 +8,36 @@ import { forgeries, Relay } from "./relay.ts";
 
 async function firstDay(browser: Browser, network: Network, nodes?: string[]): Promise<Person> {
   const crowd = await Crowd.gather(network);
-  try {
-    const dana = await Person.arrive(browser, network, { nodes });
-    await dana.press("Make my key");
-    await dana.download("Download my key");
+  const dana = await Person.arrive(browser, network, { nodes });
+  await dana.press("Make my key");
+  await dana.download("Download my key");
 
-    const steward = await Person.arrive(browser, network, { key: "steward" });
-    await steward.submit({ "Their code": await dana.page.getByTestId("enrolment-code").innerText() }, "Enrol");
-    await expect(dana.balance).toHaveText("0 credits");
-    const account = await dana.page.getByTestId("account").innerText();
-    await expect(steward.log).toContainText(`Their account is ${account}`);
-    await steward.page.close();
+  const steward = await Person.arrive(browser, network, { key: "steward" });
+  await steward.submit({ "Their code": await dana.page.getByTestId("enrolment-code").innerText() }, "Enrol");
+  await expect(dana.balance).toHaveText("0 credits");
+  const account = await dana.page.getByTestId("account").innerText();
+  await expect(steward.log).toContainText(`Their account is ${account}`);
+  await steward.page.close();
 
-    await network.commons("pay", account, "100", "--as", "alice");
-    await expect(dana.balance).toHaveText("100 credits");
-    await dana.pay("1-95", 30);
-    await expect(dana.log).toContainText("Saved: Pay 30 credits to 1-95");
-    await expect(dana.balance).toHaveText("70 credits");
-    await expect(dana.statement).toHaveText([/To 1-95.*−30/, /From 0-98.*\+100/]);
-    const receipt = await dana.download(/Download receipt/);
+  await network.commons("pay", account, "100", "--as", "alice");
+  await expect(dana.balance).toHaveText("100 credits");
+  await dana.pay("1-95", 30);
+  await expect(dana.log).toContainText("Saved: Pay 30 credits to 1-95");
+  await expect(dana.balance).toHaveText("70 credits");
+  await expect(dana.statement).toHaveText([/To 1-95.*−30/, /From 0-98.*\+100/]);
+  const receipt = await dana.download(/Download receipt/);
 
-    await dana.visitSpace(0);
-    await dana.press("Join");
-    await dana.submit({ "Write a post": "Hello, everyone" }, "Post");
-    await expect(dana.log).toContainText("Saved: Post to space 0");
-    await expect(dana.posts).toContainText("Hello, everyone");
+  await dana.visitSpace(0);
+  await dana.press("Join");
+  await dana.submit({ "Write a post": "Hello, everyone" }, "Post");
+  await expect(dana.log).toContainText("Saved: Post to space 0");
+  await expect(dana.posts).toContainText("Hello, everyone");
 
-    await expect(await dana.check(receipt)).toContainText(/Valid: this was done.*Pay 30 credits to 1-95/);
-    expect(await network.commons("verify", receipt)).toContain(`${account} pays 30 credits to 1-95: done`);
-    const danas = (await crowd.audit()).filter(({ action }) => action.signer === parseAccountName(account));
-    expect(danas.map(({ action }) => action.operation.kind)).toEqual(["transfer", "join", "post"]);
-    return dana;
-  } finally {
-    crowd.disperse();
-  }
+  await expect(await dana.check(receipt)).toContainText(/Valid: this was done.*Pay 30 credits to 1-95/);
+  expect(await network.commons("verify", receipt)).toContain(`${account} pays 30 credits to 1-95: done`);
+  const danas = (await crowd.audit()).filter(({ action }) => action.signer === parseAccountName(account));
+  expect(danas.map(({ action }) => action.operation.kind)).toEqual(["transfer", "join", "post"]);
+  return dana;
 }
 
 test("a new member is enrolled, is paid, pays, posts and checks a receipt", async ({ browser, network }) => {

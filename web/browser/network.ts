@@ -1,6 +1,6 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -16,12 +16,12 @@ export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
 ).href;
 
-export const test = base.extend<{ network: Network }>({
-  // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from this pattern
-  network: async ({}, use) => {
+export const test = base.extend<{ seats: number; network: Network }>({
+  seats: [4, { option: true }],
+  network: async ({ seats }, use) => {
     const network = new Network();
     try {
-      await network.start(4);
+      await network.start(seats);
       await use(network);
     } finally {
       await network.stop();
@@ -33,6 +33,7 @@ export const test = base.extend<{ network: Network }>({
 export class Network {
   readonly folder = mkdtempSync(join(tmpdir(), "commons-web-"));
   readonly urls: string[] = [];
+  readonly stopping = new AbortController();
   id = "";
   readonly #processIds: number[] = [];
   readonly #paused = new Set<number>();
@@ -57,7 +58,18 @@ export class Network {
     else this.#paused.delete(node);
   }
 
+  /** Restarts a node as the lab's liar, and tells it to forge signatures. It ends with the rest. */
+  async corrupt(node: number): Promise<void> {
+    const command = readFileSync(`/proc/${this.#processIds[node]}/cmdline`, "utf8");
+    const [java = "", ...words] = command.replace("node.NodeProcess", "lab.liar.LyingNode").split("\0").slice(0, -1);
+    this.signal(node, "SIGKILL");
+    await expect.poll(() => existsSync(`/proc/${this.#processIds[node]}`)).toBe(false);
+    writeFileSync(join(this.folder, `node${node}`, "lie"), `forge 0 ${node}\n`);
+    spawn(java, words, { stdio: "ignore" }).unref();
+  }
+
   async stop(): Promise<void> {
+    this.stopping.abort();
     for (const node of this.#paused) this.signal(node, "SIGCONT");
     if (this.#up?.kill()) await once(this.#up, "exit");
     rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });

@@ -17,26 +17,37 @@ async function expectUsable(page: Page): Promise<void> {
   }
 }
 
-test("from a file on disk it follows a change of roster, and checks receipts offline", async ({ browser, network }) => {
-  const alice = await Person.arrive(browser, network, { from: PAGE_ON_DISK, nodes: network.urls, key: "alice" });
-  await network.decide({ kind: "remove", seatId: 3n });
-  await alice.pay("1-95", 5);
-  await expect(alice.log).toContainText("Saved");
-  expect(await network.commons("verify", await alice.download(/Download receipt/))).toContain("3 of 3 nodes");
+test.describe("with a seat to spare", () => {
+  test.use({ seats: 5 });
 
-  const bobs = join(network.folder, "bobs.receipt");
-  await network.commons("pay", "alice", "7", "--as", "bob", "--receipt", bobs);
-  await expect(alice.statement).toHaveText([/From 1-95.*\+7/, /To 1-95.*−5/]);
-  await alice.page.context().setOffline(true);
-  await alice.page.reload();
-  await expect(await alice.check(bobs)).toContainText(/Valid.*Pay 7 credits to 0-98.*3 of the 3 nodes/);
+  test("from a file on disk it follows a change of roster, and checks receipts offline", async ({
+    browser,
+    network,
+  }) => {
+    const alice = await Person.arrive(browser, network, { from: PAGE_ON_DISK, nodes: network.urls, key: "alice" });
+    await network.decide({ kind: "remove", seatId: 4n });
+    await alice.pay("1-95", 5);
+    await expect(alice.log).toContainText("Saved");
+    expect(await network.commons("verify", await alice.download(/Download receipt/))).toContain("of 4 nodes");
 
-  const genuine = readFileSync(bobs);
-  const faults = { 20: "network check failed", [genuine.length - 1]: "signature check failed", 0: "is not a receipt" };
-  for (const [at, fault] of Object.entries(faults)) {
-    const buffer = Buffer.from(genuine.map((byte, index) => (index === Number(at) ? byte ^ 1 : byte)));
-    await expect(await alice.check({ name: "tampered", mimeType: "text/plain", buffer })).toContainText(fault);
-  }
+    const bobs = join(network.folder, "bobs.receipt");
+    await network.commons("pay", "alice", "7", "--as", "bob", "--receipt", bobs);
+    await expect(alice.statement).toHaveText([/From 1-95.*\+7/, /To 1-95.*−5/]);
+    await alice.page.context().setOffline(true);
+    await alice.page.reload();
+    await expect(await alice.check(bobs)).toContainText(/Valid.*Pay 7 credits to 0-98.*of the 4 nodes/);
+
+    const genuine = readFileSync(bobs);
+    const faults = {
+      20: "network check failed",
+      [genuine.length - 1]: "signature check failed",
+      0: "is not a receipt",
+    };
+    for (const [at, fault] of Object.entries(faults)) {
+      const buffer = Buffer.from(genuine.map((byte, index) => (index === Number(at) ? byte ^ 1 : byte)));
+      await expect(await alice.check({ name: "tampered", mimeType: "text/plain", buffer })).toContainText(fault);
+    }
+  });
 });
 
 test("on a phone, by keyboard alone, with slips caught before anything is sent", async ({ browser, network }) => {

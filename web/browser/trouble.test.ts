@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { Crowd } from "./crowd.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 import { forgeries, Relay } from "./relay.ts";
@@ -53,4 +54,25 @@ test("the network page shows famous witnesses, the wait, and who is missing", as
 
   await expect(page.getByRole("button", { name: "Node 3" })).toContainText("not connected");
   await expect(page.getByText("3 of 4")).toBeVisible();
+});
+
+test.describe("with a seat to spare", () => {
+  test.use({ seats: 5 });
+
+  test("the network page shows who was suspended, and a member carries on", async ({ browser, network }) => {
+    const alice = await Person.arrive(browser, network, { key: "alice" });
+    await alice.open("Network");
+    await expect(alice.page.getByText("No node has been suspended")).toBeVisible();
+
+    // It forges only among the actions that it carries.
+    const crowd = await Crowd.gather(network);
+    await network.corrupt(4);
+
+    await expect(alice.page.getByText(/Node 4 was proved to lie .* and is suspended/)).toBeVisible();
+    await expect(alice.page.getByText("4 of 4")).toBeVisible();
+    await alice.open("Account");
+    await alice.pay("1-95", 10);
+    await expect(alice.log).toContainText("Saved: Pay 10 credits");
+    await crowd.audit();
+  });
 });

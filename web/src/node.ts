@@ -35,7 +35,6 @@ export class NodeLink {
     const claims = new Map<bigint, Claim>();
     let anchor: Anchor | undefined;
     for (const reader = new Reader(await wholeBody(response)); reader.remaining > 0; ) {
-      signal.throwIfAborted();
       const frame = Frame.read(reader);
       if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
       else if (frame.kind === "nextEpoch") await this.#learn(frame);
@@ -72,7 +71,8 @@ export class NodeLink {
   }
 
   async #fetch(path: string, options: RequestInit): Promise<Response> {
-    const response = await fetch(this.address + path, { ...options, redirect: "error" });
+    // A node may not send us elsewhere. Not "error": with that, Node 20 forgets the signal at its next garbage collection.
+    const response = await fetch(this.address + path, { ...options, redirect: "manual" });
     if (response.ok) return response;
     throw Setback.ofResponse(this.address, response.status, new TextDecoder().decode(await wholeBody(response)));
   }

@@ -32,8 +32,10 @@ const pay = (number: bigint, amount = 1n) =>
   coops.sign({ kind: "transfer", recipient: 1n, amount }, { signer: 0n, number });
 const [open, used] = [await pay(7n), await pay(3n)];
 
+const NEVER_ENDS = "...";
+
 async function nodeSaying(body: Uint8Array | string): Promise<string> {
-  const server = createServer((_, response) => response.end(body))
+  const server = createServer((_, response) => (body === NEVER_ENDS ? response.write(body) : response.end(body)))
     .listen(0, "127.0.0.1")
     .unref();
   after(() => server.closeAllConnections());
@@ -77,6 +79,14 @@ test("a receipt is taken only from the node that can prove it", async () => {
     reasons,
     lies.map(() => "forged"),
   );
+});
+
+test("a node that begins an answer and never ends it is given up on", async () => {
+  const collecting = setInterval(() => globalThis.gc?.(), 500).unref();
+  const { client, reasons, trying } = await clientOf(NEVER_ENDS, receiptFor(open));
+  assert.equal((await client.submit(open, trying)).inclusion.position, 9_999n);
+  assert.deepEqual(reasons, ["silent"]);
+  clearInterval(collecting);
 });
 
 test("a receipt that one node keeps back is fetched from another", async () => {

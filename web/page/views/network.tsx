@@ -84,7 +84,7 @@ function Figures({ oldest, newest }: { oldest: Sample; newest: Sample }) {
   const receipts = graph.receipts - oldest.graph.receipts;
   const waitSeconds = (graph.waitedSeconds - oldest.graph.waitedSeconds) / receipts;
   const figures = {
-    [`nodes keep up; ${supermajority(graph.seats.length)} are needed`]: `${graph.seats.filter((seat) => keepsUp(graph, seat)).length} of ${graph.seats.length}`,
+    [`nodes keep up (${supermajority(graph.seats.length)} needed)`]: `${graph.seats.filter((seat) => keepsUp(graph, seat)).length} of ${graph.seats.length}`,
     "actions a second": seconds > 0 ? figure(Number(rate.toPrecision(2))) : "–",
     "average wait at this node": receipts > 0 ? `${waitSeconds.toFixed(2)} s` : "–",
     "actions so far": figure(reading.position),

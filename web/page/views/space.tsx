@@ -6,6 +6,8 @@ import { Thread } from "../thread.ts";
 import { counted, when } from "../words.ts";
 
 const REREAD_MILLIS = 30_000;
+const SHORT_POST_CHARACTERS = 400;
+const SHORT_POST_LINES = 12;
 
 interface Props {
   readonly session: Session;
@@ -73,14 +75,18 @@ function PostView({ session, post }: { session: Session; post: WholePost }) {
         </small>
         {isOwn && post.body && <Form button="Erase" quiet onSubmit={erase} />}
       </div>
-      {post.body ? (
-        <p class="words" dir="auto">
-          {new TextDecoder().decode(post.body)}
-        </p>
-      ) : (
-        <p class="faint">Erased by its author.</p>
-      )}
+      {post.body ? <Words text={new TextDecoder().decode(post.body)} /> : <p class="faint">Erased by its author.</p>}
     </li>
+  );
+}
+
+/** A long post scrolls in its own box, which a keyboard must be able to reach. */
+function Words({ text }: { text: string }) {
+  const isLong = text.length > SHORT_POST_CHARACTERS || text.split("\n").length > SHORT_POST_LINES;
+  return (
+    <p class={isLong ? "words long" : "words"} dir="auto" tabindex={isLong ? 0 : undefined}>
+      {text}
+    </p>
   );
 }
 

@@ -8,6 +8,7 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.Clock;
 import coop.tidewater.node.core.Effects;
+import coop.tidewater.node.core.Glimpse;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Settings;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -161,6 +163,16 @@ public final class LyingNode implements Tap, Insider {
             public Optional<Response> release(Response response) {
                 return obeyed.map(order -> Swindle.of(order.lie(), response, ThreadLocalRandom.current()))
                         .orElse(Optional.of(response));
+            }
+
+            @Override
+            public CompletableFuture<Glimpse> glimpse() {
+                return real.glimpse();
+            }
+
+            @Override
+            public List<String> otherNodes() {
+                return real.otherNodes();
             }
         };
     }
