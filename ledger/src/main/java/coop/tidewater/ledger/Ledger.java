@@ -315,7 +315,8 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** The block with the action at that position; empty if it is not yet certified here, or is not kept. */
     public Optional<Block> blockAt(long position) {
-        return reading(() -> vault.history().blockAt(position, certified().header().height()));
+        return reading(
+                () -> vault.history().blockAt(position, certified().header().height()));
     }
 
     @Override

@@ -19,10 +19,15 @@ public interface Host {
     /** These actions have their receipts or can never have one, so they need not be sent again. */
     void settle(List<Item> actions);
 
-    CompletableFuture<Glimpse> glimpse();
+    /** The top of the graph, if the host has one. */
+    default CompletableFuture<Glimpse> glimpse() {
+        return CompletableFuture.completedFuture(new Glimpse(-1, List.of(), List.of()));
+    }
 
     /** Where else the members' page may turn. The roster does not say: its addresses are for peers. */
-    List<String> otherNodes();
+    default List<String> otherNodes() {
+        return List.of();
+    }
 
     /** What the client is to be sent, if anything. Only a test's liar has reason to change it. */
     default Optional<Response> release(Response response) {
