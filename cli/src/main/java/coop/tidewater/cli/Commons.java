@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             SimCommand.class,
             UpCommand.class,
             NodeCommand.class,
+            AuditCommand.class,
             ConnectCommand.class,
             StatusCommand.class,
             KeyCommands.class,

@@ -20,6 +20,7 @@ final class Archivist {
     private volatile Checkpoint checkpoint;
     private Batch sinceCheckpoint = new Batch();
     private long bodyBytesSinceCheckpoint;
+    private Manifest manifest;
     private volatile Anchor durable;
 
     Archivist(Checkpoint checkpoint, State state, Vault vault, ReceiptIndex index, Cadence cadence) {
@@ -30,7 +31,7 @@ final class Archivist {
         this.index = index;
         this.cadence = cadence;
         this.durable = checkpoint.anchor();
-        shelve();
+        this.manifest = shelve();
     }
 
     /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
@@ -79,16 +80,22 @@ final class Archivist {
             disk.submit(sinceCheckpoint);
         });
         state.checkpointed();
-        shelve();
+        manifest = shelve();
         vault.pruner().checkpointed(state.anchor().header().height(), bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;
     }
 
-    private void shelve() {
+    private Manifest shelve() {
         Anchor block = state.anchor();
-        Manifest manifest = Manifest.of(state);
-        disk.then(store -> vault.shelf().add(block, manifest, store.view()));
+        Manifest now = Manifest.of(state);
+        disk.then(store -> vault.shelf().add(block, now, store.view()));
+        return now;
+    }
+
+    /** Of the last checkpoint. */
+    Manifest manifest() {
+        return manifest;
     }
 
     Checkpoint checkpoint() {

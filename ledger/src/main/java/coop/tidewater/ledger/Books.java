@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
 record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, Backfill backfill) {
-    /** At the newest certified block on the disk. Empty if the store's state is not the one that its checkpoint names. */
+    /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<Books> open(Genesis genesis, Vault vault, Checkpoint checkpoint, Cadence cadence) {
         State state;
         try {
@@ -19,18 +19,16 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
         }
         var index = new ReceiptIndex(
                 vault.disk(), checkpoint.ordinal(), checkpoint.anchor().header().height());
-        var books = new Books(
+        return Optional.of(new Books(
                 state,
                 new Chain(genesis, state),
                 index,
                 new Archivist(checkpoint, state, vault, index, cadence),
-                new Backfill(state, vault.disk()));
-        books.replayOwnBlocks(vault.history());
-        books.archivist.sync();
-        return Optional.of(books);
+                new Backfill(state, vault.disk())));
     }
 
-    private void replayOwnBlocks(History history) {
+    /** Goes on to the newest certified block on the disk, and syncs. */
+    void replayOwnBlocks(History history) {
         try {
             Optional<Block> next;
             while ((next = history.block(chain.newest().header().height() + 1)).isPresent()) {
@@ -40,5 +38,6 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
         } catch (NotHeldException afterRepair) {
             // The block changes a post that is being fetched anew. Peers have it, and the blocks after it.
         }
+        archivist.sync();
     }
 }

@@ -62,7 +62,10 @@ final class Chain {
 
     Applied replay(Block block) {
         BlockHeader certified = block.header();
-        Applied own = certified.height() == newest.header().height() + 1 ? extend(block) : held(certified.height());
+        boolean isNext = certified.height() == newest.header().height() + 1;
+        MalformedException.require(
+                !isNext || block.hasItsBody(), "a block's body is not the one that its header names");
+        Applied own = isNext ? rerun(block).applied : held(certified.height());
         requireSame(own, certified);
         return own;
     }
@@ -77,12 +80,13 @@ final class Chain {
         return uncertified.removeFirst();
     }
 
-    private Applied extend(Block block) {
-        MalformedException.require(block.hasItsBody(), "a block's body is not the one that its header names");
+    /** Runs the actions of the next block, and compares nothing. */
+    Link rerun(Block block) {
         BlockBody body = BlockBody.of(block);
         List<Action> actions =
                 body.entries().stream().map(BlockBody.Entry::action).toList();
-        return extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions);
+        extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions);
+        return uncertified.getLast();
     }
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */

@@ -183,7 +183,7 @@ final class History {
                 : certifiedHeader(height).map(CertifiedHeader::header);
     }
 
-    private Optional<CertifiedHeader> certifiedHeader(long height) {
+    Optional<CertifiedHeader> certifiedHeader(long height) {
         return disk.get(Table.BLOCK_HEADERS, height).map(bytes -> Decoder.whole(bytes, CertifiedHeader::decode));
     }
 }

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Restoration;
@@ -107,10 +108,19 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     public static Ledger open(
             Genesis genesis, Store store, Executor diskThread, Cadence cadence, long maxHistoryBytes) {
         try {
-            return new Ledger(genesis, Vault.open(genesis, store, diskThread, maxHistoryBytes), cadence);
+            var ledger = new Ledger(genesis, Vault.open(genesis, store, diskThread, maxHistoryBytes), cadence);
+            if (ledger.hasState()) {
+                ledger.books().replayOwnBlocks(ledger.vault.history());
+            }
+            return ledger;
         } catch (MalformedException | DivergenceException e) {
             throw StoreException.damaged(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** For an {@link Audit}, which is to find a bad block itself: it stops at the last checkpoint, and prunes nothing. */
+    public static Ledger openAtCheckpoint(Genesis genesis, Store store) {
+        return new Ledger(genesis, Vault.open(genesis, store, Runnable::run, KEEP_ALL_HISTORY), Cadence.STANDARD);
     }
 
     /** The thread ends by itself when idle, so there is nothing to shut down. */
@@ -119,7 +129,11 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
     }
 
-    private Books books() {
+    Vault vault() {
+        return vault;
+    }
+
+    Books books() {
         Books held = books;
         if (held == null) {
             throw new NotHeldException("its state");
@@ -172,12 +186,14 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
+        Optional<Manifest> onDisk =
+                Optional.ofNullable(books).map(held -> held.archivist().manifest());
         if (hasState()) {
             sync();
             lastSeen = certified();
             books = null;
         }
-        target = new Target(snapshot, changes, new Restoration(vault.store(), vault.disk(), snapshot.header()));
+        target = new Target(snapshot, changes, new Restoration(vault.store(), vault.disk(), onDisk, snapshot.header()));
     }
 
     @Override
@@ -205,8 +221,10 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         batch.add(checkpoint.toRun());
         vault.disk().submit(batch);
         vault.disk().drain();
-        books = Books.open(genesis, vault, checkpoint, cadence)
+        Books loaded = Books.open(genesis, vault, checkpoint, cadence)
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
+        loaded.replayOwnBlocks(vault.history());
+        books = loaded;
         target = null;
     }
 

@@ -106,7 +106,7 @@ final class Town {
 
     /** Another {@code generation} has other node keys, and the same operator. */
     static Candidate candidate(int id, String generation) {
-        BlsSecretKey blockKey = BlsSecretKey.fromSeed(seed(generation + id));
+        BlsSecretKey blockKey = blockKey(generation, id);
         var seat = new Seat(
                 id,
                 key(generation + id).publicKey(),
@@ -114,6 +114,10 @@ final class Town {
                 keyOf(operator(id)).publicKey(),
                 "node" + id + ":1");
         return new Candidate(seat, blockKey.provePossession());
+    }
+
+    static BlsSecretKey blockKey(String generation, int id) {
+        return BlsSecretKey.fromSeed(seed(generation + id));
     }
 
     private static byte[] seed(String name) {

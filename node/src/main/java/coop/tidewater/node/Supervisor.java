@@ -32,7 +32,7 @@ final class Supervisor implements AutoCloseable {
     private final NodeConfig config;
     private final Tap tap;
     private final LongSupplier freeBytes;
-    private Node node;
+    private volatile Node node;
     private boolean awaitsRoom;
     private int repairsInARow;
     private long repairedNanos = System.nanoTime();

@@ -1,5 +1,7 @@
 package coop.tidewater.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
@@ -13,11 +15,15 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -31,10 +37,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Real node processes on loopback, with two accounts: a payer and a payee. */
 final class TestNetwork implements AutoCloseable {
     static final long PAYEE = 1;
+
+    /** Enough for several pages, all written by the payer. */
+    static final int OLD_POSTS = 2_000;
 
     private static final long PAYER = 0;
     private static final int HEAP_MEGABYTES = 384;
@@ -45,34 +56,84 @@ final class TestNetwork implements AutoCloseable {
     private final NetworkFolder folder;
     private final SigningKey payer = SigningKey.generate();
     private final Map<Integer, Process> processes = new HashMap<>();
+    private final List<SigningKey> operators = new ArrayList<>();
+    private final Map<String, String> settings;
     private final Transport transport = new Transport(1);
     private final List<NodeClient> clients = new ArrayList<>();
+    private final Verifier verifier;
     private long nextNumber;
     private volatile boolean isClosed;
 
     TestNetwork(Path path, int size) throws IOException {
+        this(path, size, Map.of());
+    }
+
+    TestNetwork(Path path, int size, Map<String, String> settings) throws IOException {
+        this.settings = settings;
         folder = new NetworkFolder(path);
         var keys = new ArrayList<NodeKeys>();
         var seats = new ArrayList<Seat>();
         for (int id = 0; id < size; id++) {
             keys.add(NodeKeys.generate());
-            seats.add(keys.get(id).seat(id, SigningKey.generate().publicKey(), FreePorts.next()));
+            operators.add(SigningKey.generate());
+            seats.add(keys.get(id).seat(id, operators.get(id).publicKey(), FreePorts.next()));
         }
         try (var founding = Founding.inFolder(folder.foundingState(), System.currentTimeMillis())) {
             founding.addAccount(Account.member(payer.publicKey(), 1, 1_000_000_000));
             founding.addAccount(Account.member(SigningKey.generate().publicKey(), 1, 0));
+            founding.addSpace("archive", true);
+            LongStream.range(0, OLD_POSTS).forEach(post -> founding.addPost(0, PAYER, oldBody(post)));
             genesis = founding.finish("test", new Roster(0, seats), Genesis.Discipline.STANDARD);
         }
-        var verifier = new Verifier(genesis.hash());
+        verifier = new Verifier(genesis.hash());
         for (Seat seat : seats) {
-            Address api = FreePorts.next();
-            folder.found(genesis, seat.id(), keys.get(seat.id()), api, Address.parse(seat.address()), Map.of());
-            clients.add(transport.connect(api.resolve(), verifier));
+            found(seat, keys.get(seat.id()));
         }
+    }
+
+    private void found(Seat seat, NodeKeys keys) throws IOException {
+        Address api = FreePorts.next();
+        folder.found(genesis, seat.id(), keys, api, Address.parse(seat.address()), settings);
+        clients.add(transport.connect(api.resolve(), verifier));
+    }
+
+    static byte[] oldBody(long post) {
+        return ("old post " + post).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Has the operators admit one more node, which ends the epoch. The node is not started. */
+    void admitNode() throws IOException {
+        NodeKeys keys = NodeKeys.generate();
+        Seat seat = keys.seat(clients.size(), SigningKey.generate().publicKey(), FreePorts.next());
+        var change = new Change.Admit(new Candidate(seat, keys.blockKey().provePossession()));
+        long proposal = asOperator(0, new Operation.Propose(change)).created().orElseThrow();
+        IntStream.range(0, operators.size()).forEach(id -> asOperator(id, new Operation.Approve(proposal)));
+        assertThat(asOperator(0, new Operation.Enact(proposal)).verdict()).isEqualTo(Verdict.DONE);
+        found(seat, keys);
+    }
+
+    private Outcome asOperator(int id, Operation operation) {
+        Action action = sign(PAYEE + 1 + id, operators.get(id), operation);
+        return insist(0, node -> node.submit(action)).join().outcome();
+    }
+
+    /** Leaves the node without even the founding state. */
+    void wipe(int id) throws IOException {
+        Files.move(node(id).data(), node(id).data().resolveSibling("lost"));
+        Path config = node(id).configFile();
+        Files.write(
+                config,
+                Files.readAllLines(config).stream()
+                        .filter(line -> !line.startsWith("founding-state"))
+                        .toList());
     }
 
     NodeFolder node(int id) {
         return folder.node(id);
+    }
+
+    NodeClient client(int id) {
+        return clients.get(id);
     }
 
     String outputOf(int id) throws IOException {
@@ -106,8 +167,16 @@ final class TestNetwork implements AutoCloseable {
         }
     }
 
-    synchronized Action nextPayment() {
-        return Action.sign(genesis.hash(), PAYER, payer, ++nextNumber, new Operation.Transfer(PAYEE, 1));
+    Action nextPayment() {
+        return byPayer(new Operation.Transfer(PAYEE, 1));
+    }
+
+    Action byPayer(Operation operation) {
+        return sign(PAYER, payer, operation);
+    }
+
+    private synchronized Action sign(long account, SigningKey key, Operation operation) {
+        return Action.sign(genesis.hash(), account, key, ++nextNumber, operation);
     }
 
     /** Asks one node again and again until it answers. An answer that does not verify, or a final no, is a failure. */

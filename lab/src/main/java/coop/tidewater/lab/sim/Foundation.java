@@ -43,7 +43,7 @@ record Foundation(
     private static final ReplayLimit SCENARIO_LIMIT = new ReplayLimit(
             Cadence.STANDARD.actionsPerCheckpoint(), ReplayLimit.STANDARD.blocks(), ReplayLimit.STANDARD.stuckMillis());
 
-    private static final long FOUNDED_MILLIS = 1_800_000_000_000L;
+    static final long FOUNDED_MILLIS = 1_800_000_000_000L;
     private static final String NAME = "simulated";
 
     static Foundation of(Plan plan) {

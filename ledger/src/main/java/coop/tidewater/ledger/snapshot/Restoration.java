@@ -28,10 +28,13 @@ public final class Restoration {
     private final WriteBehind disk;
     private final Set<PieceId> lacking = new HashSet<>();
     private final List<PieceId> unannounced = new ArrayList<>();
+    private final Optional<Manifest> onDisk;
     private @Nullable Manifest manifest;
     private boolean isAfresh = true;
 
-    public Restoration(Store store, WriteBehind disk, BlockHeader block) {
+    /** @param onDisk of what the store holds, if that is known. It saves reading and hashing all of it */
+    public Restoration(Store store, WriteBehind disk, Optional<Manifest> onDisk, BlockHeader block) {
+        this.onDisk = onDisk;
         this.store = store;
         this.disk = disk;
         need(PieceId.manifestOf(block));
@@ -72,7 +75,8 @@ public final class Restoration {
         try (Store.View held = store.view()) {
             for (HotTable hot : HotTable.values()) {
                 offered.piecesOf(hot).stream()
-                        .filter(piece -> !offered.vouchesFor(piece, hot.read(held, piece.number())))
+                        .filter(piece -> !onDisk.map(known -> known.names(piece))
+                                .orElseGet(() -> offered.vouchesFor(piece, hot.read(held, piece.number()))))
                         .forEach(this::need);
                 deleteFrom(held, hot.table, hot.extentIn(offered.summary()).count());
             }

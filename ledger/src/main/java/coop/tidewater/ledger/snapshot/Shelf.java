@@ -1,11 +1,17 @@
 package coop.tidewater.ledger.snapshot;
 
+import coop.tidewater.ledger.state.PostPage;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The snapshots that this node serves: its last checkpoints, each a frozen view of the store and a manifest. Taking
@@ -43,6 +49,19 @@ public final class Shelf implements AutoCloseable {
     public synchronized Optional<byte[]> piece(PieceId id) {
         return byHeight.sequencedValues().reversed().stream()
                 .flatMap(snapshot -> read(snapshot, id).stream())
+                .findFirst();
+    }
+
+    /** Hashes every post of the newest snapshot that has arrived, and gives the first of a page that is wrong. */
+    public synchronized OptionalLong firstWrongPost() {
+        Store.View view = byHeight.lastEntry().getValue().view;
+        Run roots = view.range(Table.POST_PAGE_ROOTS, 0, Long.MAX_VALUE);
+        return IntStream.range(0, roots.size())
+                .mapToObj(page -> new PieceId(PieceId.Kind.POSTS, page, Hash.fromBytes(roots.value(page))))
+                .filter(id -> WholePage.read(view, id)
+                        .filter(page -> page.checkAgainst(id.root()).isEmpty())
+                        .isPresent())
+                .mapToLong(id -> (long) id.number() * PostPage.POSTS)
                 .findFirst();
     }
 

@@ -122,11 +122,7 @@ public final class DataFolder implements Closeable {
     /** Keeps the ledger for inspection, in place of any that was kept before, and leaves the node without one. */
     public Path setLedgerAside() throws IOException {
         declareRestored();
-        Path aside = folder.resolve(DAMAGED_LEDGER);
-        for (Path file : filesIn(aside)) {
-            Files.delete(file);
-        }
-        Files.move(ledger(), aside, StandardCopyOption.REPLACE_EXISTING);
+        Path aside = Files.move(ledger(), delete(folder.resolve(DAMAGED_LEDGER)));
         FolderDisk.syncFolder(folder);
         return aside;
     }
@@ -139,6 +135,19 @@ public final class DataFolder implements Closeable {
             Files.copy(segment, evidence.resolve(segment.getFileName()));
         }
         return evidence;
+    }
+
+    /** A place for an audit's own ledger, with nothing in it. */
+    public Path clearScratch() throws IOException {
+        return delete(folder.resolve("scratch"));
+    }
+
+    private static Path delete(Path flatFolder) throws IOException {
+        for (Path file : filesIn(flatFolder)) {
+            Files.delete(file);
+        }
+        Files.deleteIfExists(flatFolder);
+        return flatFolder;
     }
 
     private static List<Path> filesIn(Path path) throws IOException {

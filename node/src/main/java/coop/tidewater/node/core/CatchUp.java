@@ -64,6 +64,11 @@ final class CatchUp {
         return honestHeight >= 0 && !chain.isSuspended() && lagBlocks() <= MAX_CURRENT_LAG_BLOCKS;
     }
 
+    /** Whether it needs the link for blocks. */
+    boolean isBusy() {
+        return !chain.isSuspended() && lagBlocks() > MAX_ASKS;
+    }
+
     private long lagBlocks() {
         return honestHeight - chain.certified().height();
     }

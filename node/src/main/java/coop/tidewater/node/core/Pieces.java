@@ -139,11 +139,12 @@ final class Pieces {
         }
     }
 
-    void tick() {
+    /** @param givesWay whether blocks are more pressing, so that only a trickle of pieces is to be fetched */
+    void tick(boolean givesWay) {
         if (!asked.isEmpty()) {
             giveUpOnLate();
         }
-        while (!unasked.isEmpty() && hasRoomFor(unasked.getFirst())) {
+        while (!unasked.isEmpty() && hasRoomFor(unasked.getFirst(), givesWay)) {
             Peer peer = context.peers().choose(this::isFit, this::cost);
             if (peer == null) {
                 return;
@@ -167,9 +168,11 @@ final class Pieces {
         }
     }
 
-    private boolean hasRoomFor(PieceId id) {
+    private boolean hasRoomFor(PieceId id, boolean givesWay) {
         int underWay = asked.size() + unchecked;
-        return underWay < MIN_UNDER_WAY || urgent.contains(id) || (underWay < MAX_UNDER_WAY && balance() > 0);
+        return underWay < MIN_UNDER_WAY
+                || urgent.contains(id)
+                || (!givesWay && underWay < MAX_UNDER_WAY && balance() > 0);
     }
 
     private double balance() {

@@ -201,7 +201,7 @@ public final class Replica {
         }
         leap.tick();
         catchUp.tick();
-        pieces.tick();
+        pieces.tick(catchUp.isBusy());
         long dueMillis = Math.min(epoch.tick(catchUp.isCurrent()), supply.tick());
         return Math.min(dueMillis, context.nowMillis() + MAX_SLEEP_MILLIS);
     }

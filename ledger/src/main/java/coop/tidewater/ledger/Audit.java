@@ -1,0 +1,156 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Checks a stopped node's ledger, trusting only the genesis: every kept block's signatures, certificate, link and roots,
+ * and every record of the state. State roots are computed anew, from the founding state, for as long as no block is
+ * missing. After a gap they rest on their certificates.
+ */
+public final class Audit {
+    /** @param replayed how many of the blocks were run again from the founding state */
+    public record Report(long blocks, long actions, long replayed, BlockHeader newest) {}
+
+    /** The first thing found that is not as certified. */
+    public static final class Discrepancy extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private Discrepancy(String what) {
+            super(what);
+        }
+    }
+
+    private final Genesis genesis;
+    private final Ledger kept;
+    private final Optional<Ledger> replica;
+    private Roster roster;
+    private BlockHeader previous;
+    private long blocks;
+    private long actions;
+
+    private Audit(Ledger kept, Optional<Ledger> founded) {
+        this.genesis = kept.genesis();
+        this.kept = kept;
+        this.replica = founded;
+        this.roster = genesis.roster();
+        this.previous = genesis.header();
+    }
+
+    /**
+     * @param kept {@linkplain Ledger#openAtCheckpoint opened at its checkpoint}
+     * @param founded a new ledger at the genesis, which is used up
+     * @throws Discrepancy naming the first position that differs
+     */
+    public static Report of(Ledger kept, Optional<Ledger> founded) {
+        var audit = new Audit(kept, founded);
+        kept.vault().store().scan(Table.BLOCK_HEADERS, headers -> {
+            for (int i = 0; i < headers.size(); i++) {
+                audit.check(headers.key(i));
+            }
+        });
+        audit.checkState();
+        long replayed =
+                founded.map(ledger -> ledger.certified().header().height()).orElse(0L);
+        return new Report(audit.blocks, audit.actions, replayed, audit.previous);
+    }
+
+    private void check(long height) {
+        try {
+            kept.vault().history().block(height).ifPresent(block -> check(height, block));
+        } catch (MalformedException e) {
+            throw new Discrepancy("block " + height + ", after position " + previous.position() + ", is malformed: "
+                    + e.getMessage());
+        }
+    }
+
+    private void check(long height, Block block) {
+        BlockHeader header = block.header();
+        advanceRosterTo(header.epoch());
+        if (header.height() != height || !block.certified().holds(genesis.hash(), roster)) {
+            throw new Discrepancy("block " + height + ", after position " + previous.position() + ", is not certified");
+        }
+        if (height == previous.height() + 1 && !header.previous().equals(previous.hash(genesis.hash()))) {
+            throw at(header, 0, "it does not follow the block before");
+        }
+        BlockBody body = BlockBody.of(block);
+        checkSignatures(header, body);
+        replica.filter(ledger -> ledger.applied().height() == height - 1)
+                .ifPresent(ledger -> replay(ledger, block, body));
+        if (!block.hasItsBody() || !body.actionsTree().root().equals(header.actionsRoot())) {
+            throw at(header, 0, "its actions and outcomes are not the certified ones");
+        }
+        previous = header;
+        blocks++;
+        actions += header.actionCount();
+    }
+
+    private void advanceRosterTo(long epoch) {
+        while (roster.epoch() < epoch) {
+            roster = kept.epochChanges(roster.epoch(), 1).stream()
+                    .filter(change -> change.follows(genesis.hash(), roster))
+                    .findFirst()
+                    .orElseThrow(() -> new Discrepancy("the end of epoch " + roster.epoch() + " is not certified"))
+                    .next();
+        }
+    }
+
+    private void checkSignatures(BlockHeader header, BlockBody body) {
+        if (!body.evidence().stream().allMatch(evidence -> evidence.holds(genesis.hash(), roster))) {
+            throw at(header, 0, "its evidence against a node does not hold");
+        }
+        OptionalInt forged = IntStream.range(0, body.entries().size())
+                .parallel()
+                .filter(i -> !body.entries().get(i).action().verifies(genesis.hash()))
+                .findFirst();
+        if (forged.isPresent()) {
+            throw at(header, forged.getAsInt(), "the action's signature does not hold");
+        }
+    }
+
+    private static void replay(Ledger ledger, Block block, BlockBody body) {
+        Chain.Link own = ledger.books().chain().rerun(block);
+        for (int i = 0; i < body.entries().size(); i++) {
+            if (i >= own.outcomes().size()
+                    || !own.outcomes().leaf(i).equals(body.entries().get(i).leafHash())) {
+                throw at(
+                        block.header(),
+                        i,
+                        "the rules do not give the outcome "
+                                + body.entries().get(i).outcome());
+            }
+        }
+        if (!own.applied().header().equals(block.header())) {
+            throw at(block.header(), 0, "running it gives " + own.applied().header() + ", not " + block.header());
+        }
+        ledger.certify(block.certified());
+    }
+
+    /** Opening the ledger has hashed all but the posts. */
+    private void checkState() {
+        Anchor newest = kept.certified();
+        roster = genesis.roster();
+        advanceRosterTo(newest.header().epoch());
+        String state = "the state at position " + newest.header().position();
+        if (!kept.hasState() || !newest.holds(genesis, roster)) {
+            throw new Discrepancy(state + " is not the certified one, or a snapshot was cut short");
+        }
+        kept.vault().shelf().firstWrongPost().ifPresent(post -> {
+            throw new Discrepancy(state + " has a wrong post in the page that begins with post " + post);
+        });
+    }
+
+    private static Discrepancy at(BlockHeader block, int index, String what) {
+        return new Discrepancy(
+                "position " + (block.firstPosition() + index) + ", in block " + block.height() + ", differs: " + what);
+    }
+}

@@ -1,0 +1,102 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.state.Account;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AuditTest {
+    private final Town town = new Town();
+    private final MemoryStore store = town.founded.copy();
+    private final Ledger ledger = Ledger.open(town.genesis, store, Runnable::run, new Cadence(1, 2, 1 << 20, 1 << 20));
+
+    /** Five blocks of three payments each. */
+    @BeforeEach
+    void pay() {
+        for (int block = 0; block < 5; block++) {
+            certify(IntStream.range(1, 4)
+                    .mapToObj(payer -> town.action(payer, new Operation.Transfer(5, 1)))
+                    .toList());
+        }
+    }
+
+    @Test
+    void anHonestHistoryPassesAndSaysHowMuchOfItCouldBeReplayed() {
+        assertThat(audit()).isEqualTo(new Audit.Report(5, 15, 5, ledger.applied()));
+        store.write(List.of(Run.of(Table.BLOCK_BODIES, 3, new byte[0])));
+        assertThat(audit()).isEqualTo(new Audit.Report(4, 12, 2, ledger.applied()));
+    }
+
+    @Test
+    void aChangedOutcomeIsNamedByItsPosition() {
+        var entries =
+                new ArrayList<>(BlockBody.of(ledger.blocks(5, 1).getFirst()).entries());
+        entries.set(1, new BlockBody.Entry(entries.get(1).action(), Outcome.of(Verdict.INSUFFICIENT_FUNDS)));
+        store.write(List.of(Run.of(Table.BLOCK_BODIES, 5, new BlockBody(List.of(), entries).bytes())));
+
+        assertThatThrownBy(this::audit).hasMessageContainingAll("position 14,", "outcome");
+    }
+
+    @Test
+    void aForgedActionIsFoundEvenUnderATrueCertificate() {
+        var theft = new Operation.Transfer(5, 1);
+        certify(List.of(
+                town.action(1, theft), town.unsigned(2, Town.keyOf(2).publicKey(), 99, Action.NO_EXPIRY, theft)));
+
+        assertThatThrownBy(this::audit).hasMessageContainingAll("position 17,", "signature");
+    }
+
+    @Test
+    void aFalseCertificateIsFound() {
+        town.order(ledger);
+
+        assertThatThrownBy(this::audit).hasMessageContainingAll("block 6, after position 15,", "not certified");
+    }
+
+    @Test
+    void aChangedPostAndAChangedAccountAreFound() {
+        store.write(List.of(Run.of(Table.POST_BODIES, 260, Town.oldBody(0))));
+        assertThatThrownBy(this::audit).hasMessageContaining("begins with post 256");
+
+        store.write(List.of(Run.of(
+                Table.ACCOUNTS,
+                1,
+                Account.member(Town.keyOf(1).publicKey(), 7, 1).bytes())));
+        assertThatThrownBy(this::audit).hasMessageContaining("the state at position 12 is not the certified one");
+    }
+
+    private void certify(List<Action> actions) {
+        BlockHeader header = town.applyUnchecked(ledger, actions).header();
+        List<BlsSignature> shares = IntStream.range(0, 3)
+                .mapToObj(seat -> Town.blockKey("node", seat).sign(header.hash(town.genesis.hash())))
+                .toList();
+        ledger.certify(new CertifiedHeader(
+                header,
+                new Certificate(
+                        BitSet.valueOf(new byte[] {7}), Bls.aggregate(shares).orElseThrow())));
+    }
+
+    private Audit.Report audit() {
+        return Audit.of(Ledger.openAtCheckpoint(town.genesis, store), Optional.of(town.open()));
+    }
+}

@@ -1,0 +1,255 @@
+package coop.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.core.Effects;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes, which take a snapshot every few blocks, lose their disks, their minds or their room. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RecoveryTest {
+    private static final int SNAPSHOT_BLOCKS = 4;
+    private static final long PLENTY_BYTES = Long.MAX_VALUE / 4;
+
+    private final ScheduledExecutorService tender = Executors.newSingleThreadScheduledExecutor();
+    private final AtomicLong freeBytes = new AtomicLong(PLENTY_BYTES);
+    private TestNetwork network;
+    private Supervisor inProcess;
+    private long payments;
+    private long position;
+
+    @BeforeEach
+    void found(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+        network = new TestNetwork(folder, 4, Map.of("snapshot-blocks", "" + SNAPSHOT_BLOCKS));
+    }
+
+    @AfterEach
+    void stop() {
+        tender.close();
+        Optional.ofNullable(inProcess).ifPresent(Supervisor::close);
+        network.close();
+    }
+
+    @Test
+    void anEmptyDiskIsFilledInSpiteOfALyingPeerAndTheNodeCountsAgain() throws Exception {
+        network.start(0, 1, 3);
+        startInProcess(2, altering("send", arguments -> {
+            if (arguments[1] instanceof Message.Piece piece && piece.bytes().length > 0) {
+                piece.bytes()[piece.bytes().length / 2] ^= 1;
+            }
+        }));
+        payThrough(3);
+        network.kill(3);
+        network.wipe(3);
+        submit(0, network.byPayer(new Operation.Erase(1)));
+        Action missed = network.nextPayment();
+        pay(0, missed);
+        payFor(3 * SNAPSHOT_BLOCKS);
+
+        network.start(3);
+        submit(3, network.byPayer(new Operation.Erase(300)));
+        assertHoldsEverything(3, 1, 300);
+        assertThat(count(3, "snapshots_restored")).isPositive();
+        assertThat(count(3, "pieces_forged")).isPositive();
+        assertThat(network.outputOf(3)).contains("catching up; waiting for ").doesNotContain("WARNING", "SEVERE");
+        assertThatThrownBy(() -> network.client(3).submit(missed).join()).hasMessageContaining("skipped the blocks");
+
+        awaitReady(3);
+        network.kill(0);
+        payThrough(3);
+    }
+
+    @Test
+    void aFullDiskAndADivergenceStopTheNodeAndItMendsItself() throws Exception {
+        var dropsARound = new AtomicBoolean();
+        network.start(0, 1, 3);
+        startInProcess(2, altering("apply", arguments -> {
+            var round = (OrderedRound) arguments[1];
+            if (!round.events().isEmpty() && dropsARound.getAndSet(false)) {
+                arguments[1] = new OrderedRound(round.round(), round.timeMillis(), List.of());
+            }
+        }));
+        payThrough(2);
+
+        freeBytes.set(Supervisor.RESERVE_BYTES - 1);
+        await(() -> inProcess.status().phase() == NodeStatus.Phase.HALTED);
+        assertThatThrownBy(() -> network.client(2).submit(network.nextPayment()).join())
+                .hasMessageContaining("is full");
+        payThrough(0);
+        freeBytes.set(PLENTY_BYTES);
+        payThrough(2);
+
+        dropsARound.set(true);
+        while (filesOf(2, "evidence-").isEmpty()) {
+            payThrough(0);
+        }
+        payThrough(2);
+        assertHoldsEverything(2);
+        assertThat(filesOf(2, "evidence-").getFirst().resolve("account.txt"))
+                .content()
+                .contains("is not the certified one");
+    }
+
+    @Test
+    @Tag("long")
+    void aDamagedLedgerIsSetAsideAndFetchedAnew() throws Exception {
+        network.start(0, 1, 2, 3);
+        payThrough(1);
+        network.kill(1);
+        try (Stream<Path> files = Files.list(network.node(1).data().resolve("ledger"))) {
+            for (Path file :
+                    files.filter(any -> any.toString().endsWith(".sst")).toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                int post = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("old post 1500");
+                if (post >= 0) {
+                    bytes[post] ^= 1;
+                    Files.delete(file); // It is a link to a file that the other nodes share.
+                    Files.write(file, bytes);
+                }
+            }
+        }
+
+        network.start(1);
+        assertHoldsEverything(1);
+        payThrough(1);
+        assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+        assertThat(network.outputOf(1)).contains("checksum mismatch");
+    }
+
+    @Test
+    @Tag("long")
+    void aNewNodeWithOnlyTheGenesisJoinsInALaterEpoch() throws Exception {
+        network.start(0, 1, 2, 3);
+        payThrough(0);
+        network.admitNode();
+        network.wipe(4);
+        payFor(3 * SNAPSHOT_BLOCKS);
+
+        network.start(4);
+        assertHoldsEverything(4);
+        awaitReady(4);
+        network.kill(0);
+        payThrough(4);
+        assertThat(count(4, "snapshots_restored")).isPositive();
+    }
+
+    private void startInProcess(int id, Tap tap) {
+        inProcess = new Supervisor(NodeConfig.read(network.node(id).configFile()), false, tap, freeBytes::get);
+        tender.scheduleWithFixedDelay(inProcess::tend, 0, 50, TimeUnit.MILLISECONDS);
+    }
+
+    /** Shows the arguments of one kind of effect to a meddler before it is carried out. */
+    private static Tap altering(String effect, Consumer<Object[]> meddler) {
+        return new Tap() {
+            @Override
+            public Effects effects(Parts real) {
+                return (Effects) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {Effects.class}, (_, method, arguments) -> {
+                            if (method.getName().equals(effect)) {
+                                meddler.accept(arguments);
+                            }
+                            return method.invoke(real.effects(), arguments);
+                        });
+            }
+        };
+    }
+
+    private void submit(int id, Action action) {
+        Receipt receipt = network.insist(id, node -> node.submit(action)).join();
+        assertThat(receipt.outcome().verdict()).isEqualTo(Verdict.DONE);
+        position = receipt.position();
+    }
+
+    private void pay(int id, Action payment) {
+        submit(id, payment);
+        payments++;
+    }
+
+    private void payThrough(int id) {
+        pay(id, network.nextPayment());
+    }
+
+    /** Each payment waits for the last one's receipt, so it is in a later block. */
+    private void payFor(int blocks) {
+        IntStream.range(0, blocks).forEach(_ -> payThrough(0));
+    }
+
+    private void assertHoldsEverything(int id, int... erased) {
+        assertThat(read(id, new Query.OfAccount(TestNetwork.PAYEE)).balance()).isEqualTo(payments);
+        IntStream.concat(
+                        IntStream.of(erased),
+                        IntStream.iterate(0, post -> post < TestNetwork.OLD_POSTS, post -> post + 50))
+                .forEach(post -> assertThat(read(id, new Query.OfPost(post)).body())
+                        .isEqualTo(
+                                IntStream.of(erased).anyMatch(any -> any == post)
+                                        ? new byte[0]
+                                        : TestNetwork.oldBody(post)));
+    }
+
+    /** "Try again" is tried again, and "absent" fails. */
+    private <T> T read(int id, Query<T> query) {
+        return network.insist(id, node -> node.read(query, position))
+                .join()
+                .value()
+                .orElseThrow();
+    }
+
+    private void awaitReady(int id) throws InterruptedException {
+        await(() ->
+                network.insist(id, NodeClient::status).join().node().reason().isEmpty());
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(50);
+        }
+    }
+
+    private long count(int id, String mark) throws IOException {
+        Matcher line = Pattern.compile(mark + "\"} (\\d+)").matcher(network.metricsOf(id));
+        return line.find() ? Long.parseLong(line.group(1)) : 0;
+    }
+
+    private List<Path> filesOf(int id, String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(network.node(id).data())) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .toList();
+        }
+    }
+}
