@@ -39,8 +39,13 @@ test("without two thirds a payment waits, outlives a reload, and is then made on
   await expect(alice.statement).toHaveCount(1);
 });
 
-test("the network page shows famous witnesses, the wait, and who is missing", async ({ browser, network }) => {
+test("the network page shows famous witnesses, the wait and who is missing, though one node sends nonsense", async ({
+  browser,
+  network,
+}) => {
   const { page } = await Person.arrive(browser, network);
+  const nonsense = { json: { seats: 7, events: null }, headers: { "access-control-allow-origin": "*" } };
+  await page.route(`${network.urls[0]}/v1/graph*`, (route) => route.fulfill(nonsense));
   await page.getByRole("link", { name: "Network" }).click();
   await expect(page.getByText("4 of 4")).toBeVisible();
   await expect(page.locator(".graph .famous").first()).toBeAttached();

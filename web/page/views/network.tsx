@@ -1,4 +1,5 @@
 import { useSignal } from "@preact/signals";
+import { useErrorBoundary } from "preact/hooks";
 import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useEvery } from "../parts.tsx";
@@ -28,6 +29,12 @@ export function Network({ connection }: { connection: Connection }) {
     }, connection.once);
     if (!isPaused.value)
       samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
+  });
+
+  // The graph is only a node's word, and may be nonsense that cannot be drawn. Then the next node is asked.
+  useErrorBoundary(() => {
+    samples.value = [];
+    connection.client.nodes.turnFrom(connection.client.nodes.current);
   });
 
   const [oldest, newest] = [samples.value[0], samples.value.at(-1)];
