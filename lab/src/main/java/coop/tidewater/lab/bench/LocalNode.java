@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +93,8 @@ final class LocalNode {
         }
     }
 
-    /** Kills it, and returns how many bytes of its files had not been synced. */
-    long losePower() throws IOException {
+    /** Kills it, and returns how many bytes of each file had not been synced. */
+    Map<Path, Long> losePower() throws IOException {
         kill();
         return volatileDisk.orElseThrow().losePower();
     }

@@ -71,7 +71,7 @@ final class Saboteur implements AutoCloseable {
             case Fault.Kill _ -> node.start();
             case Fault.Pause _ -> node.resume();
             case Fault.PowerLoss _ -> {
-                progress.accept("node %d lost %,d unsynced bytes".formatted(victim.node(), node.losePower()));
+                progress.accept("node %d lost unsynced bytes: %s".formatted(victim.node(), node.losePower()));
                 node.start();
             }
             case Fault.OldDisk _ -> node.startOn(Objects.requireNonNull(backups.remove(victim)));

@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A folder that can lose power. The process that writes it runs under {@code note-syncs.c}, which notes every sync. Losing power
@@ -72,11 +74,12 @@ public final class VolatileDisk {
         list(Files.createDirectories(folder));
     }
 
-    /** Discards all that was not synced, and returns by how many bytes the files were cut. No process may be writing them. */
-    public long losePower() throws IOException {
+    /** Discards all that was not synced, and returns the bytes that were cut from each file. No process may be writing them. */
+    public Map<Path, Long> losePower() throws IOException {
         Path listing = Path.of(noted(folder, LISTING, ""));
         Folders.delete(folder);
-        long lostBytes = restore(listing, folder);
+        Map<Path, Long> lostBytes = new TreeMap<>();
+        restore(listing, folder, lostBytes);
         syncAll();
         return lostBytes;
     }
@@ -95,14 +98,19 @@ public final class VolatileDisk {
         return listing;
     }
 
-    private static long restore(Path listing, Path restored) throws IOException {
+    private void restore(Path listing, Path restored, Map<Path, Long> lostBytes) throws IOException {
         Files.createDirectory(restored);
-        long lostBytes = 0;
         for (Path link : Folders.entriesOf(listing)) {
             Path entry = restored.resolve(link.getFileName());
-            lostBytes += Files.isDirectory(link) ? restore(link, entry) : cutBack(Files.createLink(entry, link));
+            if (Files.isDirectory(link)) {
+                restore(link, entry, lostBytes);
+            } else {
+                long cutBytes = cutBack(Files.createLink(entry, link));
+                if (cutBytes > 0) {
+                    lostBytes.put(folder.relativize(entry), cutBytes);
+                }
+            }
         }
-        return lostBytes;
     }
 
     private static long cutBack(Path file) throws IOException {

@@ -54,6 +54,11 @@ public final class Summary {
                 text(report.nodeMbitIn(), "%.1f Mbit/s"));
         for (Report.Fault fault : report.faults()) {
             String cut = fault.nodes().size() < fault.nodesWanted() ? " (cut from " + fault.nodesWanted() + ")" : "";
+            if (fault.secondsToServe() == 0) {
+                // Liars are never asked to serve again.
+                row(fault.effect(), "nodes %s%s", fault.nodes(), cut);
+                continue;
+            }
             row(
                     fault.effect(),
                     "nodes %s%s served %.1f s after it ended, having fetched %.1f MB",
