@@ -4,9 +4,11 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
+import { catchesEveryPlant } from './check/plants.js';
 import { report } from './check/report.js';
 import { Federation } from './faults/federation.js';
 import { Machine } from './faults/machine.js';
+import { Power } from './faults/power.js';
 import { bouts, fight } from './faults/schedule.js';
 import { Switchboard } from './faults/switchboard.js';
 import { Log, now } from './record/log.js';
@@ -14,8 +16,9 @@ import { Recorder } from './record/recorder.js';
 
 const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits with 1 if one is broken.
 
-  run     [--seed 1] [--nodes 7] [--seconds 240] [--rate 500] [--only FAULT,...] [--port 23000] [--dir NEW]
+  run     [--seed 1] [--nodes 7] [--seconds 240] [--rate 500] [--only FAULT,...] [--port 23000] [--dir NEW] [--plant]
           Founds a network here, loads it, inflicts faults, and checks the record. Keeps its folder if a promise is broken.
+          With --plant, it then plants a breach of each promise in the record, and demands that the checker finds it.
   found   --dir NEW --hosts HOST,...
           Founds a network for other machines, on ports 8700 and 8800. Machine i needs founded/ and coop<i>/node/.
   record  --dir FOUNDED --record FILE [--seed 1] [--seconds 240] [--rate 500]
@@ -29,7 +32,7 @@ const { positionals, values: options } = parseArgs({
   allowPositionals: true,
   options: {
     seed: text('1'), nodes: text('7'), seconds: text('240'), rate: text('500'), port: text('23000'),
-    only: text(), dir: text(), hosts: text(), record: text(), apart: { type: 'string', multiple: true, default: [] },
+    plant: { type: 'boolean' }, only: text(), dir: text(), hosts: text(), record: text(), apart: { type: 'string', multiple: true, default: [] },
   },
 });
 
@@ -57,7 +60,11 @@ const commands = {
     await switchboard.open(places);
     const path = options.record ?? federation.path('record.jsonl');
     const log = new Log(path);
-    const machines = places.map((_, id) => new Machine(id, federation, switchboard.settingsOf(id), log));
+    // With snapshots this close, a node that is away for some seconds comes back by one.
+    const snapshots = options.seed % 2 === 1 ? ['snapshot-blocks = 16'] : [];
+    const power = await Power.install(federation);
+    const machines = places.map((_, id) => new Machine(id, federation, [...switchboard.settingsOf(id), ...snapshots], power, log));
+    await Promise.all(machines.map((machine) => machine.plugIn()));
     machines.forEach((machine) => machine.start());
     const entries = await recordDuring(federation, log, path, async (recorder, end) => {
       for (const bout of bouts(options.seed, places.length, options.only?.split(','))) {
@@ -66,8 +73,8 @@ const commands = {
       }
     });
     await Promise.all(machines.map((machine) => machine.kill()));
-    const isKept = report(entries).length === 0;
-    if (isKept) rmSync(federation.folder, { recursive: true });
+    const isKept = report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));
+    if (isKept && !options.dir) rmSync(federation.folder, { recursive: true });
     else console.log(`The record and the nodes' logs are in ${federation.folder}`);
     return isKept;
   },

@@ -121,9 +121,11 @@ export const checks = {
   },
 
   *'P6 no honest node is accused'(history) {
-    const everLied = (id) => history.all('honesty').some(({ node, lies }) => node === id && lies);
     for (const { hash, accused } of history.all('block')) {
-      if (!accused.every(everLied)) yield { accused, height: history.headers.get(hash).height };
+      const { height, seats, time, at } = history.headers.get(hash);
+      for (const node of accused.map((creator) => seats[creator])) {
+        if (!history.wasLying({ node, at }) && !history.wasLying({ node, at: time })) yield { accused: node, height };
+      }
     }
   },
 };

@@ -11,7 +11,8 @@ export function report(entries) {
   console.log(
     `\n${history.order.length} actions in ${history.height} blocks and ${history.chain.at(-1)?.epoch + 1} epochs;`,
     `${count('submit')} copies sent, ${history.all('action').filter(({ flaw }) => flaw).length} forged; ${count('receipt')} receipts,`,
-    `${count('read')} reads, ${count('stateHash')} state hashes, ${count('unproved')} answers unproved; ${count('fault')} faults`,
+    `${count('read')} reads, ${count('stateHash')} state hashes, ${count('unproved')} answers unproved;`,
+    `${history.chain.flatMap(({ accused }) => accused).length} lies proved; ${count('fault')} faults`,
   );
   return Object.keys(checks).filter((name) => {
     const violations = [...checks[name](history)];

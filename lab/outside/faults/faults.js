@@ -2,27 +2,50 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { changes } from '../protocol/actions.js';
 
+const HOUR_MILLIS = 3_600_000;
+
 const isSeated = (id, { seats }) => seats.some((seat) => seat.id === id);
 
 /** The checker holds a node that starts on an old or empty disk to all that the clients had seen when it went down. */
 async function startAfresh(machine, { recorder }, spoil, ...flags) {
   await machine.kill();
   const { position } = recorder.client.highest;
-  spoil();
+  await spoil();
   return () => {
     recorder.log.add('afresh', { node: machine.id, position });
     machine.start(...flags);
   };
 }
 
+async function startOnBackup(machine, scene, ...flags) {
+  if (!machine.hasBackup) await machine.backUp().then(() => sleep(3_000));
+  return startAfresh(machine, scene, () => machine.restore(), ...flags);
+}
+
 /** New keys and an empty disk, through the roster. */
 async function reseat(machine, { federation, recorder }) {
   await machine.kill();
   const candidate = await federation.renew(machine.id);
+  await machine.plugIn();
   const isDone = ({ seats }) => seats.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
   await recorder.council.decide((governance) => !isDone(governance) && changes[isSeated(machine.id, governance) ? 'replace' : 'admit'](candidate));
   machine.start();
 }
+
+/** A liar that may have left proof comes back with new keys. */
+const lie = (order, { leavesProof }) => async (machine, scene) => {
+  const { log } = scene.recorder;
+  await machine.kill();
+  log.add('honesty', { node: machine.id, lies: true });
+  await machine.becomeLiar();
+  await scene.recorder.untilWell(machine.id);
+  machine.order([order, ...scene.victims].join(' '));
+  return async () => {
+    await machine.reform();
+    await (leavesProof ? reseat(machine, scene) : machine.start());
+    log.add('honesty', { node: machine.id, lies: false });
+  };
+};
 
 /** Faults of one node. Fewer than a third of the nodes have one at a time. */
 export const ofOne = {
@@ -54,10 +77,24 @@ export const ofOne = {
 
   'empty disk': (machine, scene) => startAfresh(machine, scene, () => machine.wipe()),
 
-  async 'old disk'(machine, scene) {
-    if (!machine.hasBackup) await machine.backUp().then(() => sleep(3_000));
-    return startAfresh(machine, scene, () => machine.restore(), '--restored');
+  'old disk': (machine, scene) => startOnBackup(machine, scene, '--restored'),
+
+  'old disk, unannounced': (machine, scene) => startOnBackup(machine, scene),
+
+  async 'power loss'(machine) {
+    await machine.losePower();
+    return () => machine.start();
   },
+
+  async 'wrong clock'(machine, { random }) {
+    await machine.restartWith([`clock-offset-millis = ${random.pick([-HOUR_MILLIS, HOUR_MILLIS])}`]);
+    return () => machine.restartWith([]);
+  },
+
+  fork: lie('fork 2', { leavesProof: true }),
+  'fork bomb': lie('fork_bomb 0', { leavesProof: true }),
+  forge: lie('forge 0', { leavesProof: true }),
+  withhold: lie('withhold 0', { leavesProof: false }),
 
   async replace(machine, scene) {
     await machine.kill();
@@ -92,6 +129,11 @@ async function stop(machines, how) {
   return running;
 }
 
+async function stopAll({ machines, random }, how) {
+  const stopped = await stop(machines, how);
+  return () => Promise.all(stopped.map((machine) => sleep(random.below(3_000)).then(() => machine.start())));
+}
+
 /** Faults that leave no supermajority. */
 export const ofAll = {
   split(scene) {
@@ -99,14 +141,25 @@ export const ofAll = {
     return apart(scene, sides, scene.switchboard.cut((from, to) => sides[0].includes(from) !== sides[0].includes(to)));
   },
 
-  async 'kill all'({ machines, random }) {
-    const killed = await stop(machines, (machine) => machine.kill());
-    return () => Promise.all(killed.map((machine) => sleep(random.below(3_000)).then(() => machine.start())));
-  },
+  'kill all': (scene) => stopAll(scene, (machine) => machine.kill()),
+
+  'power loss everywhere': (scene) => stopAll(scene, (machine) => machine.losePower()),
 
   async 'kill half'(scene) {
     const [spared, struck] = halves(scene);
     const killed = await stop(struck, (machine) => machine.kill());
     return apart(scene, [idsOf(spared)], () => killed.forEach((machine) => machine.start()));
   },
+};
+
+/** More than the promises allow for, drawn only when asked for by name. They show the checker at work on a real breach. */
+export const beyondTheLimit = {
+  async 'old disks everywhere'({ machines }) {
+    await Promise.all(machines.map((machine) => machine.backUp()));
+    await sleep(3_000);
+    await stop(machines, (machine) => machine.kill().then(() => machine.restore()));
+    return () => machines.forEach((machine) => machine.start());
+  },
+
+  'a split that is none': (scene) => apart(scene, halves(scene).map(idsOf), () => {}),
 };

@@ -13,6 +13,8 @@ const BRIEF_JVM = { ...process.env, COMMONS_JAVA_OPTIONS: '-XX:TieredStopAtLevel
 const COMMANDS_AT_ONCE = Math.min(4, availableParallelism());
 
 export class Federation {
+  #settingsOfJava;
+
   constructor(folder) {
     this.folder = resolve(folder);
   }
@@ -54,8 +56,16 @@ export class Federation {
   async renew(id) {
     rmSync(this.path(`coop${id}/node`), { recursive: true });
     await this.#init(id);
-    await this.#configure(id);
+    await this.#configure(id, '--newcomer');
     return fromHex(readFileSync(this.path(`coop${id}/descriptor`), 'utf8').match(/^[0-9a-f]+$/m)[0]);
+  }
+
+  /** The command for one of the laboratory's classes, which inflict what a signal cannot: lies, and the loss of unsynced writes. */
+  async labCommand(className) {
+    const env = { ...process.env, COMMONS_JAVA_OPTIONS: '-XshowSettings:properties' };
+    this.#settingsOfJava ??= promisify(execFile)(this.path('program/commons'), ['--version'], { env });
+    const home = (await this.#settingsOfJava).stderr.match(/java\.home = (.*)/)[1];
+    return [resolve(home, 'bin/java'), '-cp', this.path('program/dist/*'), `coop.tidewater.lab.${className}`];
   }
 
   #init(id) {

@@ -1,23 +1,28 @@
 // One node's process and its disk, handled as docs/OPERATING.md says.
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { cpSync, existsSync, openSync, closeSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
-import { cp } from 'node:fs/promises';
+import { closeSync, existsSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
+import { cp, rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 
+/** Many nodes share the machine, and few live long enough to repay an optimising compiler. */
 const JAVA_OPTIONS = '-Xmx768m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1';
 const STOPPING_MILLIS = 200;
 
 export class Machine {
   #process = null;
+  #liarCommand = null;
+  #passingSettings = [];
   #federation;
   #settings;
+  #power;
   #log;
 
-  constructor(id, federation, settings, log) {
+  constructor(id, federation, settings, power, log) {
     this.id = id;
     this.#federation = federation;
     this.#settings = settings;
+    this.#power = power;
     this.#log = log;
     process.on('exit', () => this.#process?.kill('SIGKILL'));
   }
@@ -26,26 +31,41 @@ export class Machine {
     return this.#process !== null;
   }
 
+  /** Once for each new disk. */
+  plugIn() {
+    return this.#power.syncAll(this.#path('data'));
+  }
+
   start(...flags) {
     if (this.isRunning) return;
-    const configured = readFileSync(this.#path('node.conf'), 'utf8').replace(/^(listen = )0\.0\.0\.0/m, '$1127.0.0.1');
-    writeFileSync(this.#path('relayed.conf'), [configured, ...this.#settings, ''].join('\n'));
+    const configured = readFileSync(this.#path('node.conf'), 'utf8').replace('listen = 0.0.0.0', 'listen = 127.0.0.1');
+    writeFileSync(this.#path('relayed.conf'), [configured, ...this.#settings, ...this.#passingSettings, ''].join('\n'));
+    const [program, ...words] = this.#liarCommand ?? [this.#federation.path('program/commons'), 'node', ...flags];
     const output = openSync(this.#federation.path(`node${this.id}.log`), 'a');
-    const child = spawn(this.#federation.path('program/commons'), ['node', ...flags, this.#path('relayed.conf')], {
-      stdio: ['ignore', output, output],
-      env: { COMMONS_JAVA_OPTIONS: JAVA_OPTIONS, ...process.env },
-    });
-    closeSync(output);
-    this.#process = child.on('exit', (code, signal) => {
+    const env = { JDK_JAVA_OPTIONS: JAVA_OPTIONS, ...process.env, ...this.#power.environmentFor(this.#path('data')) };
+    this.#process = spawn(program, [...words, this.#path('relayed.conf')], { stdio: ['ignore', output, output], env });
+    this.#process.on('exit', (code, signal) => {
       this.#process = null;
       if (signal !== 'SIGKILL') this.#log.announce('died', { node: this.id, code, signal });
     });
+    closeSync(output);
   }
 
   async kill() {
     if (!this.isRunning) return;
     this.#process.kill('SIGKILL');
     await once(this.#process, 'exit');
+  }
+
+  async losePower() {
+    await this.kill();
+    this.#log.add('powerLost', { node: this.id, unsyncedBytes: await this.#power.lose(this.#path('data')) });
+  }
+
+  async restartWith(settings) {
+    await this.kill();
+    this.#passingSettings = settings;
+    this.start();
   }
 
   pause() {
@@ -56,26 +76,45 @@ export class Machine {
     this.#process?.kill('SIGCONT');
   }
 
+  /** Starts a node that behaves until it is given an order. */
+  async becomeLiar() {
+    this.#liarCommand = await this.#federation.labCommand('liar.LyingNode');
+    this.start();
+  }
+
+  order(lie) {
+    writeFileSync(this.#path('lie.new'), lie);
+    renameSync(this.#path('lie.new'), this.#path('lie'));
+  }
+
+  async reform() {
+    await this.kill();
+    rmSync(this.#path('lie'));
+    this.#liarCommand = null;
+  }
+
   get hasBackup() {
     return existsSync(this.#path('backup'));
   }
 
   /** The process stands still meanwhile, so the copy is of one instant. */
   async backUp() {
+    await rm(this.#path('backup'), { recursive: true, force: true });
     this.pause();
     await sleep(STOPPING_MILLIS);
-    rmSync(this.#path('backup'), { recursive: true, force: true });
     await cp(this.#path('data'), this.#path('backup'), { recursive: true });
     this.resume();
   }
 
-  wipe() {
-    rmSync(this.#path('data'), { recursive: true, force: true });
+  async wipe() {
+    await rm(this.#path('data'), { recursive: true });
+    await this.plugIn();
   }
 
-  restore() {
-    this.wipe();
-    cpSync(this.#path('backup'), this.#path('data'), { recursive: true });
+  async restore() {
+    await rm(this.#path('data'), { recursive: true });
+    await cp(this.#path('backup'), this.#path('data'), { recursive: true });
+    await this.plugIn();
   }
 
   #path(name) {

@@ -1,7 +1,9 @@
 // Bouts of faults, drawn from a seed. In each, fewer than a third of the nodes are struck, and often then all of them.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Random } from '../random.js';
-import { ofAll, ofOne } from './faults.js';
+import { beyondTheLimit, ofAll, ofOne } from './faults.js';
+
+const BLOWS = { ...ofAll, ...beyondTheLimit };
 
 /** Deals every card once before any comes again, so that a short run meets many kinds of fault. */
 function* deck(cards, random) {
@@ -11,7 +13,8 @@ function* deck(cards, random) {
 /** `only` names the faults that may be drawn, if not all. */
 export function* bouts(seed, nodes, only) {
   const random = new Random(seed, 'schedule');
-  const [few, many] = [ofOne, ofAll].map((faults) => deck(Object.keys(faults).filter((name) => only?.includes(name) ?? true), random));
+  const isDrawn = (name) => only?.includes(name) ?? !(name in beyondTheLimit);
+  const [few, many] = [ofOne, BLOWS].map((faults) => deck(Object.keys(faults).filter(isDrawn), random));
   const tolerated = Math.floor((nodes - 1) / 3);
   for (let number = 0; ; number++) {
     const victims = random.shuffled([...Array(nodes).keys()]).slice(0, random.chance(0.8) ? tolerated : 1);
@@ -31,11 +34,12 @@ export function* bouts(seed, nodes, only) {
 
 export async function fight(bout, scene) {
   const { machines, recorder } = scene;
-  const sceneFor = (purpose) => ({ ...scene, random: new Random(scene.seed, `bout ${bout.number} ${purpose}`) });
+  const victims = bout.strikes.map(({ node }) => node);
+  const sceneFor = (purpose) => ({ ...scene, victims, random: new Random(scene.seed, `bout ${bout.number} ${purpose}`) });
   const blow = async () => {
     await sleep(bout.blowDelayMillis);
     recorder.log.announce('fault', { fault: bout.blow });
-    const heal = await ofAll[bout.blow](sceneFor('blow'));
+    const heal = await BLOWS[bout.blow](sceneFor('blow'));
     await sleep(bout.blowMillis);
     await heal();
   };

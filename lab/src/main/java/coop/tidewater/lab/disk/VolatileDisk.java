@@ -32,10 +32,28 @@ public final class VolatileDisk {
 
     /** Takes all that the folder holds now as synced. */
     public VolatileDisk(Path folder, Path shim) throws IOException {
-        this.folder = folder.toRealPath();
-        this.listings = this.folder.resolveSibling(folder.getFileName() + "-listings");
-        this.shim = shim;
+        this(folder.toRealPath(), folder.toRealPath().resolveSibling(folder.getFileName() + "-listings"), shim);
         syncAll();
+    }
+
+    private VolatileDisk(Path folder, Path listings, Path shim) {
+        this.folder = folder;
+        this.listings = listings;
+        this.shim = shim;
+    }
+
+    /** For tools in other languages: {@code build-shim FOLDER}, or {@code sync-all|lose-power FOLDER LISTINGS SHIM}. */
+    public static void main(String[] words) throws IOException, InterruptedException {
+        if (words[0].equals("build-shim")) {
+            System.out.println(buildShim(Path.of(words[1])));
+            return;
+        }
+        var disk = new VolatileDisk(Path.of(words[1]), Path.of(words[2]), Path.of(words[3]));
+        switch (words[0]) {
+            case "sync-all" -> disk.syncAll();
+            case "lose-power" -> System.out.println(disk.losePower());
+            default -> throw new IllegalArgumentException("there is no command called " + words[0]);
+        }
     }
 
     /** Compiles the library that notes syncs into that folder, or says why this machine cannot emulate a power loss. */

@@ -1,0 +1,133 @@
+// The checker's own test: breaches that are planted, one at a time, in a true record. Each names the check that must find it.
+import { keyPair, operations, signAction } from '../protocol/actions.js';
+import { checks } from './checks.js';
+import { History } from './history.js';
+
+const INSUFFICIENT_FUNDS = 4;
+
+/** A true record that can be doctored. It never alters an entry, but puts another in its place. */
+class Doctored {
+  constructor(entries, truth) {
+    this.entries = [...entries];
+    this.truth = truth;
+  }
+
+  any(kind, suits = () => true) {
+    return this.truth.honest(kind).findLast(suits);
+  }
+
+  add(entry, changes) {
+    this.entries.push({ ...entry, ...changes });
+  }
+
+  change(entry, changes) {
+    this.entries[this.entries.indexOf(entry)] = { ...entry, ...changes };
+  }
+
+  /** A transfer that was done, and has a receipt. */
+  get payment() {
+    const receipted = new Set(this.truth.all('receipt').map(({ id }) => id));
+    return this.truth.order.findLast(({ id, action, verdict }) => action.operation.kind === 'transfer' && verdict === 0 && receipted.has(id));
+  }
+
+  /** Puts another action or verdict in that payment's place. */
+  rewritePayment({ encoded = this.payment.encoded, verdict = 0 }) {
+    const { block, position } = this.payment;
+    const actions = block.actions.with(position - block.position - 1, [encoded.toString('base64'), verdict, 0]);
+    this.change(this.any('block', ({ hash }) => hash === block.hash), { actions });
+  }
+
+  /** An account's record, read with that changed. */
+  misread(changes) {
+    const read = this.any('read', ({ array, value }) => array === 'accounts' && value.balance > 0);
+    this.change(read, { value: { ...read.value, ...changes } });
+  }
+
+  get otherPayment() {
+    return this.truth.order.find(({ action }) => action.operation.kind === 'transfer');
+  }
+
+  get strangersPayment() {
+    const signer = { account: this.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
+    return signAction(this.any('network').id, signer, operations.transfer(0, 1));
+  }
+}
+
+const plants = {
+  'P1 a receipt is kept': {
+    'an action is lost': (record) => record.rewritePayment(record.strangersPayment),
+    'an action is moved': (record) => record.change(record.any('receipt'), { position: 1 }),
+    'an outcome changes': (record) => record.rewritePayment({ verdict: INSUFFICIENT_FUNDS }),
+  },
+  'P2 one order': {
+    'two blocks at one height': (record) => record.add(record.any('header', ({ height }) => height === 2), { hash: 'another' }),
+    'time goes back': (record) => record.change(record.any('header', ({ height }) => height === 2), { time: 0 }),
+  },
+  'P2 one state hash': {
+    'a node has another': (record) => record.add(record.any('stateHash'), { hash: 'another' }),
+  },
+  'P2 outcomes follow the rules': {
+    'a good payment is refused': (record) => record.rewritePayment({ verdict: INSUFFICIENT_FUNDS }),
+    'credits are spent twice': (record) => {
+      const signer = { account: record.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
+      record.rewritePayment(signAction(record.any('network').id, signer, operations.transfer(0, 2 ** 40)));
+    },
+  },
+  'P3 at most once': {
+    'a replay is applied': (record) => record.rewritePayment({ encoded: record.otherPayment.encoded }),
+  },
+  'P3 only what its owner signed': {
+    'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
+    "a stranger's key is taken": (record) => record.rewritePayment(record.strangersPayment),
+    'an expired action is applied': (record) => {
+      const { block } = record.truth.order.find(({ action }) => action.expiry > 0);
+      record.change(record.truth.headers.get(block.hash), { time: Infinity });
+    },
+  },
+  'P3 no means no': {
+    'a good action is called bad': (record) => record.add(record.any('receipt'), { kind: 'problem', submitted: record.payment.id, code: 'bad-signature' }),
+    'an action "expired" and is applied': (record) => record.add({ kind: 'closed', id: record.payment.id, why: 'expired' }),
+    'an action is refused and applied': (record) => {
+      const { id } = record.payment;
+      record.entries = record.entries.filter((entry) => entry.submitted !== id);
+      for (const copy of record.truth.all('submit')) if (copy.id === id) record.add({ kind: 'problem', submitted: id, code: 'overloaded' });
+    },
+  },
+  'P4 reads never go back': {
+    'a read is too old': (record) => record.change(record.any('read', ({ minPosition }) => minPosition > 1), { position: 1 }),
+  },
+  'P4 a read shows its position': {
+    'a balance is wrong': (record) => record.misread({ balance: 0 }),
+    'a role is wrong': (record) => record.misread({ roles: [999] }),
+  },
+  'P5 no supermajority, no order': {
+    'half of the nodes give a receipt': (record) => record.add({ kind: 'apart', at: record.any('loading').at - 1, sides: [[0, 1], [2, 3]] }),
+  },
+  'P6 every answer is proved': {
+    'an honest node sends a false proof': (record) => record.add(record.any('receipt'), { kind: 'unproved' }),
+  },
+  'P6 a fault costs only time': {
+    'the network stays stuck': (record) => record.change(record.any('expected'), { isMet: false }),
+    'a node halts': (record) => record.change(record.any('status'), { phase: 'halted' }),
+  },
+  'P6 no answer before catching up': {
+    'a wiped node answers too soon': (record) => record.add({ kind: 'afresh', node: record.any('read').node, at: 0, position: 2 ** 40 }),
+  },
+  'P6 no honest node is accused': {
+    'an honest node is convicted': (record) => record.change(record.truth.all('block')[0], { accused: [0] }),
+  },
+};
+
+export function catchesEveryPlant(entries) {
+  const truth = new History(entries);
+  const results = Object.entries(checks).flatMap(([name, check]) =>
+    Object.entries(plants[name]).map(([breach, plant]) => {
+      const record = new Doctored(entries, truth);
+      plant(record);
+      const isCaught = !check(new History(record.entries)).next().done;
+      console.log(`${isCaught ? 'caught' : 'MISSED'}  ${name}: ${breach}`);
+      return isCaught;
+    }),
+  );
+  return results.every(Boolean);
+}
