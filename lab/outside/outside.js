@@ -75,7 +75,7 @@ const commands = {
     await Promise.all(machines.map((machine) => machine.kill()));
     const isKept = report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));
     if (isKept && !options.dir) rmSync(federation.folder, { recursive: true });
-    else console.log(`The record and the nodes' logs are in ${federation.folder}`);
+    if (!isKept) console.log(`The record and the nodes' logs are in ${federation.folder}`);
     return isKept;
   },
 

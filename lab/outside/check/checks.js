@@ -110,6 +110,7 @@ export const checks = {
   *'P6 a fault costs only time'(history) {
     yield* history.all('expected').filter(({ isMet }) => !isMet);
     yield* history.honest('status').filter(({ phase }) => phase === 'halted');
+    yield* history.honest('halted');
     yield* history.honest('died');
     yield* history.all('brokenOff');
   },

@@ -1,8 +1,9 @@
 // One node's process and its disk, handled as docs/OPERATING.md says.
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, existsSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
+import { appendFileSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
 import { cp, rm } from 'node:fs/promises';
+import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 /** Many nodes share the machine, and few live long enough to repay an optimising compiler. */
@@ -41,14 +42,17 @@ export class Machine {
     const configured = readFileSync(this.#path('node.conf'), 'utf8').replace('listen = 0.0.0.0', 'listen = 127.0.0.1');
     writeFileSync(this.#path('relayed.conf'), [configured, ...this.#settings, ...this.#passingSettings, ''].join('\n'));
     const [program, ...words] = this.#liarCommand ?? [this.#federation.path('program/commons'), 'node', ...flags];
-    const output = openSync(this.#federation.path(`node${this.id}.log`), 'a');
     const env = { JDK_JAVA_OPTIONS: JAVA_OPTIONS, ...process.env, ...this.#power.environmentFor(this.#path('data')) };
-    this.#process = spawn(program, [...words, this.#path('relayed.conf')], { stdio: ['ignore', output, output], env });
+    this.#process = spawn(program, [...words, this.#path('relayed.conf')], { stdio: ['ignore', 'ignore', 'pipe'], env });
     this.#process.on('exit', (code, signal) => {
       this.#process = null;
       if (signal !== 'SIGKILL') this.#log.announce('died', { node: this.id, code, signal });
     });
-    closeSync(output);
+    createInterface(this.#process.stderr).on('line', (line) => {
+      appendFileSync(this.#federation.path(`node${this.id}.log`), line + '\n');
+      // A node may mend itself too quickly for a client to see that it had halted.
+      if (line.includes('HALTED')) this.#log.announce('halted', { node: this.id, line });
+    });
   }
 
   async kill() {
