@@ -16,10 +16,12 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** The ledger's one writer. It works in the order asked; the replica slows down when too much is uncertified. */
+/** The ledger's one writer. It applies in the order asked; the replica slows down when too much is uncertified. */
 final class Applier {
     private static final int DEPTH = Rules.STANDARD.depth();
 
@@ -30,6 +32,7 @@ final class Applier {
     private final ReplicaLoop loop;
     private final Consumer<Receipts> receipts;
     private final Restorer restorer;
+    private final Queue<CertifiedHeader> certificates = new ConcurrentLinkedQueue<>();
     private long trimmedHeight;
 
     Applier(
@@ -51,7 +54,9 @@ final class Applier {
 
     void apply(Roster roster, OrderedRound round) {
         thread.execute(() -> {
+            certifyWaiting();
             List<CheckedEvent> events = signatures.finish(round.events(), roster);
+            certifyWaiting();
             restorer.extend(() -> ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
                     .ifPresent(this::report));
         });
@@ -66,11 +71,17 @@ final class Applier {
     }
 
     void certify(CertifiedHeader certified) {
-        thread.execute(() -> {
+        certificates.add(certified);
+        thread.execute(this::certifyWaiting);
+    }
+
+    /** Clients are waiting, so these go ahead of rounds that were asked for earlier. Their own blocks are all applied. */
+    private void certifyWaiting() {
+        for (CertifiedHeader certified; (certified = certificates.poll()) != null; ) {
             receipts.accept(ledger.certify(certified));
             signatures.forgetBelow(certified.header().nextEpoch(), floorAfter(certified.header()));
             trimLog();
-        });
+        }
     }
 
     void restore(Anchor snapshot, List<EpochChange> changes) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 
@@ -27,6 +28,7 @@ import java.util.function.IntToLongFunction;
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int USUAL_RECORD_BYTES = 64;
+    private static final int LONG_RECORD_BYTES = 256;
 
     private final Table table;
     private final Function<Decoder, T> decode;
@@ -36,6 +38,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private Map<Long, T> touched = new HashMap<>();
     private Map<Long, T> read = new HashMap<>();
     private long count;
+    /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
+    private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
 
     HotArray(Store store, Table table, Function<Decoder, T> decode) {
         this.table = table;
@@ -99,6 +103,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     Run certifyOldest() {
         Run changes = uncertifiedNewestFirst.removeLast();
         certified.set(changes);
+        decodedLongRecords.clear();
         tree.certifyOldest();
         return changes;
     }
@@ -113,6 +118,14 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     Optional<byte[]> certifiedBytes(long number) {
         return number >= 0 && number < certified.size() ? Optional.of(certified.get(number)) : Optional.empty();
+    }
+
+    /** For a reader, who must not change it. */
+    Optional<T> certified(long number) {
+        return certifiedBytes(number)
+                .map(bytes -> bytes.length < LONG_RECORD_BYTES
+                        ? Decoder.whole(bytes, decode)
+                        : decodedLongRecords.computeIfAbsent(number, _ -> Decoder.whole(bytes, decode)));
     }
 
     /** The certified record with its path; nothing if there is no such record. */

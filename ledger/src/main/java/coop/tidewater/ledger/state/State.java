@@ -172,10 +172,8 @@ public final class State implements Records {
     }
 
     public Standing standing(Action action) {
-        record Seen(Optional<byte[]> signer, long timeMillis) {}
-        Seen seen = reading(() -> new Seen(
-                accounts.certifiedBytes(action.signer()), anchor.header().timeMillis()));
-        return Standing.of(action, seen.signer.map(bytes -> Decoder.whole(bytes, Account::decode)), seen.timeMillis);
+        return reading(() -> Standing.of(
+                action, accounts.certified(action.signer()), anchor.header().timeMillis()));
     }
 
     public Answer read(Query<?> query) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ import java.util.function.BiConsumer;
  * receipt, a proof that there can be none, or "outcome unknown".
  */
 final class Desk {
+    static final Problem BUSY = new Problem(Code.OVERLOADED, "it cannot have more actions ordered just now");
     static final Problem FULL = new Problem(Code.OVERLOADED, "too many actions wait here for their receipts");
 
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
@@ -59,6 +61,7 @@ final class Desk {
     private final Map<Long, Integer> countByAccount = new HashMap<>();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final List<Item> settled = new ArrayList<>();
+    private final Turnstile turnstile = new Turnstile(new SplittableRandom());
     private long receiptedHeight;
 
     /** @param conclude answers the clients of an action that can no longer be applied, on another thread */
@@ -83,6 +86,11 @@ final class Desk {
     boolean hasRoom(boolean modest) {
         return Limits.hasRoom(pending.size(), Limits.MAX_PENDING_ACTIONS, modest)
                 && Limits.hasRoom(pendingBytes.get(), Limits.MAX_PENDING_BYTES, modest);
+    }
+
+    /** Any thread may ask, once for each action. */
+    boolean admitsAnother() {
+        return turnstile.admits(System.nanoTime());
     }
 
     /** Any thread may call this, with actions that were still open at that height or later. */
@@ -134,10 +142,10 @@ final class Desk {
     }
 
     private void takeBack(List<Pending> offered, Set<Item> refused) {
-        var problem = new Problem(Code.OVERLOADED, "it cannot have more actions ordered just now");
+        turnstile.hostRefused(System.nanoTime());
         for (Pending entry : offered) {
             if (refused.contains(entry.action.toItem()) && remove(entry)) {
-                entry.waiters.forEach(ticket -> ticket.answer(problem));
+                entry.waiters.forEach(ticket -> ticket.answer(BUSY));
             }
         }
     }

@@ -70,6 +70,9 @@ final class Intake {
         if (!desk.hasRoom(ticket.caller().isModest())) {
             return Optional.of(Desk.FULL);
         }
+        if (!desk.admitsAnother()) {
+            return Optional.of(Desk.BUSY);
+        }
         return action.verifies(network)
                 ? Optional.empty()
                 : Optional.of(new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key"));

@@ -2,11 +2,14 @@ package coop.tidewater.protocol.crypto;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import javax.security.auth.DestroyFailedException;
+import javax.security.auth.Destroyable;
 import org.jspecify.annotations.Nullable;
 
 /** Ed25519 in Amazon Corretto's native library. Where that does not load, everything works without it, more slowly. */
@@ -45,11 +48,23 @@ final class Corretto {
         }
         Corretto local = OF_THIS_THREAD.get();
         try {
-            local.engine.initVerify(local.keys.generatePublic(new X509EncodedKeySpec(KeyFormats.x509(key))));
+            var parsed = local.keys.generatePublic(new X509EncodedKeySpec(KeyFormats.x509(key)));
+            local.engine.initVerify(parsed);
             local.engine.update(message);
-            return local.engine.verify(signature);
+            boolean holds = local.engine.verify(signature);
+            release(parsed);
+            return holds;
         } catch (GeneralSecurityException e) {
             return false;
+        }
+    }
+
+    /** Left to the collector, each key's bookkeeping would survive a collection, and lengthen its pause. */
+    static void release(Key key) {
+        try {
+            ((Destroyable) key).destroy();
+        } catch (DestroyFailedException e) {
+            throw new IllegalStateException("Corretto's keys can be destroyed", e);
         }
     }
 

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 /** An Ed25519 private key. Any thread may sign with it, and one message always gets the same signature. */
 public final class SigningKey {
     public static final int SEED_BYTES = 32;
+    private static final int USES_BEFORE_KEEPING = 8;
 
     private final byte[] seed;
     private final PublicKey publicKey;
 
-    /** Made on first use, because it holds native memory and most of a load generator's keys never sign. */
+    /** Kept only once it has proved busy: it holds native memory, and most of a load generator's keys seldom sign. */
     private volatile @Nullable PrivateKey nativeKey;
+    /** Threads may lose a count, which only delays the keeping. */
+    private int uses;
 
     private SigningKey(byte[] seed) {
         var encoded = new byte[PublicKey.BYTES];
@@ -62,12 +65,15 @@ public final class SigningKey {
             Ed25519.sign(seed, 0, publicKey.bytes, 0, message, 0, message.length, signature, 0);
             return Signature.of(signature);
         }
-        PrivateKey key = nativeKey;
-        if (key == null) {
-            key = Corretto.privateKey(seed);
+        PrivateKey kept = nativeKey;
+        PrivateKey key = kept != null ? kept : Corretto.privateKey(seed);
+        Signature signature = Signature.of(Corretto.sign(key, message));
+        if (kept == null && ++uses < USES_BEFORE_KEEPING) {
+            Corretto.release(key);
+        } else if (kept == null) {
             nativeKey = key;
         }
-        return Signature.of(Corretto.sign(key, message));
+        return signature;
     }
 
     @Override
