@@ -13,8 +13,13 @@ import java.util.stream.IntStream;
  * node that many of them share is hashed once.
  */
 public final class DenseTree {
-    /** Every node that one update changed, leaves first. It brings a copy of the tree along without any hashing. */
-    record Patch(int size, List<Nodes> levels) {}
+    private static final int MIN_LEAVES_TO_SHARE_OUT = 2048;
+    private static final int LEVELS_ABOVE_BRANCHES = 4;
+
+    private record Change(int level, Nodes nodes) {}
+
+    /** Every node that one update changed. It brings a copy of the tree along without any hashing. */
+    record Patch(int size, List<Change> changes) {}
 
     /** The leaves first. A cell holds two siblings, and so has the index of their parent. */
     private final List<Cells> levels = new ArrayList<>();
@@ -62,24 +67,51 @@ public final class DenseTree {
     }
 
     Patch update(Nodes leaves) {
-        var changed = new ArrayList<Nodes>();
-        if (leaves.indexes.length > 0) {
-            size = Math.max(size, leaves.indexes[leaves.indexes.length - 1] + 1);
-            var hasher = new Hasher();
-            changed.add(leaves);
-            write(0, leaves);
-            for (int level = 0; width(level) > 1; level++) {
-                changed.add(parentsOf(changed.getLast(), level, hasher));
-                write(level + 1, changed.getLast());
-            }
+        if (leaves.indexes.length == 0) {
+            return new Patch(size, List.of());
         }
-        return new Patch(size, changed);
+        grow(Math.max(size, leaves.indexes[leaves.indexes.length - 1] + 1));
+        int rootLevel = levels.size() - 1;
+        if (leaves.indexes.length < MIN_LEAVES_TO_SHARE_OUT) {
+            return new Patch(size, climb(new Change(0, leaves), rootLevel));
+        }
+        // Different branches change different nodes, so idle processors can shorten the wait for the root.
+        int branchLevel = rootLevel - LEVELS_ABOVE_BRANCHES;
+        List<List<Change>> branches = leaves.byBranch(branchLevel).parallelStream()
+                .map(branch -> climb(new Change(0, branch), branchLevel))
+                .toList();
+        Nodes branchRoots = Nodes.joining(
+                branches.stream().map(branch -> branch.getLast().nodes).toList());
+        var changes = new ArrayList<Change>();
+        branches.forEach(changes::addAll);
+        changes.addAll(climb(new Change(branchLevel, branchRoots), rootLevel));
+        return new Patch(size, changes);
     }
 
     void apply(Patch patch) {
-        size = patch.size;
-        for (int level = 0; level < patch.levels.size(); level++) {
-            write(level, patch.levels.get(level));
+        grow(patch.size);
+        patch.changes.forEach(change -> write(change.level, change.nodes));
+    }
+
+    /** Writes these nodes, and then their ancestors up to a level. */
+    private List<Change> climb(Change start, int topLevel) {
+        var hasher = new Hasher();
+        var changes = new ArrayList<>(List.of(start));
+        write(start.level, start.nodes);
+        for (int level = start.level; level < topLevel; level++) {
+            changes.add(new Change(level + 1, parentsOf(changes.getLast().nodes, level, hasher)));
+            write(level + 1, changes.getLast().nodes);
+        }
+        return changes;
+    }
+
+    private void grow(int newSize) {
+        size = newSize;
+        for (int level = 0; size > 0 && (level == 0 || width(level - 1) > 1); level++) {
+            if (level == levels.size()) {
+                levels.add(new Cells(2 * Hash.BYTES));
+            }
+            levels.get(level).reserve(width(level + 1));
         }
     }
 
@@ -100,11 +132,7 @@ public final class DenseTree {
     }
 
     private void write(int level, Nodes nodes) {
-        if (level == levels.size()) {
-            levels.add(new Cells(2 * Hash.BYTES));
-        }
         Cells pairs = levels.get(level);
-        pairs.reserve(width(level + 1));
         pairs.prefetch(nodes.parentIndexes());
         for (int i = 0; i < nodes.indexes.length; i++) {
             int index = nodes.indexes[i];

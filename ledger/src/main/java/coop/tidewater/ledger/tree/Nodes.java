@@ -2,7 +2,10 @@ package coop.tidewater.ledger.tree;
 
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.protocol.crypto.Hash;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Some nodes of one level of a tree: their indexes, ascending, and their hashes, end to end. */
 public final class Nodes {
@@ -31,6 +34,30 @@ public final class Nodes {
         var nodes = new Nodes(keysOf(hashes));
         System.arraycopy(hashes.values(), 0, nodes.hashes, 0, nodes.hashes.length);
         return nodes;
+    }
+
+    /** Parts of one level, given from left to right, as one. */
+    static Nodes joining(List<Nodes> parts) {
+        var whole = new Nodes(
+                parts.stream().flatMapToInt(part -> Arrays.stream(part.indexes)).toArray());
+        var hashes = ByteBuffer.wrap(whole.hashes);
+        parts.forEach(part -> hashes.put(part.hashes));
+        return whole;
+    }
+
+    /** Split by their ancestor so many levels up, from left to right. */
+    List<Nodes> byBranch(int levelsUp) {
+        var branches = new ArrayList<Nodes>();
+        int from = 0;
+        for (int to = 1; to <= indexes.length; to++) {
+            if (to == indexes.length || indexes[to] >> levelsUp != indexes[from] >> levelsUp) {
+                var branch = new Nodes(Arrays.copyOfRange(indexes, from, to));
+                System.arraycopy(hashes, from * Hash.BYTES, branch.hashes, 0, branch.hashes.length);
+                branches.add(branch);
+                from = to;
+            }
+        }
+        return branches;
     }
 
     private static int[] keysOf(Run run) {

@@ -19,7 +19,7 @@ class DenseTreeTest {
         var random = new Random(1);
         var tree = new TrailingTree();
         var leaves = new ArrayList<Hash>();
-        while (leaves.size() < 10_000) {
+        while (leaves.size() < 50_000) {
             var changes = new TreeMap<Long, byte[]>();
             int size = leaves.size() + random.nextInt(2 + leaves.size() / 4);
             for (int index = 0; index < size; index++) {
