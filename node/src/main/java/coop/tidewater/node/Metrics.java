@@ -75,7 +75,13 @@ record Metrics(PrometheusRegistry registry) {
     private void watchProcess() {
         counter("process_cpu_seconds_total", "Processor time used", Metrics::cpuSeconds);
         gauge("process_resident_memory_bytes", "Memory in use, on Linux", Metrics::residentBytes);
-        counter("jvm_gc_seconds_total", "Time spent collecting garbage", Metrics::garbageCollectionSeconds);
+        counter("jvm_gc_seconds_total", "Time stopped for the garbage collector", Metrics::garbageCollectionSeconds);
+        CounterWithCallback.builder()
+                .name("commons_thread_cpu_seconds_total")
+                .help("Processor time by thread, on Linux")
+                .labelNames("thread")
+                .callback(report -> ThreadTimes.secondsByName().forEach((name, seconds) -> report.call(seconds, name)))
+                .register(registry);
         Runtime jvm = Runtime.getRuntime();
         gauge("jvm_heap_used_bytes", "Heap in use", () -> (double) (jvm.totalMemory() - jvm.freeMemory()));
     }
@@ -91,6 +97,7 @@ record Metrics(PrometheusRegistry registry) {
 
     private static double garbageCollectionSeconds() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .filter(collector -> !collector.getName().endsWith("Cycles"))
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum()
                 / 1e3;

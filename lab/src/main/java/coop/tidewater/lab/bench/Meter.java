@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import static java.util.stream.Collectors.toMap;
+
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.report.Usage;
 import coop.tidewater.node.config.Address;
@@ -13,11 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Reads one node's /metrics every second. Its totals run on through restarts. */
 final class Meter {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Pattern THREAD_SECONDS =
+            Pattern.compile("commons_thread_cpu_seconds_total\\{thread=\"(.*)\"} (\\S+)");
 
     private final HttpClient http;
     private final HttpRequest request;
@@ -82,7 +87,12 @@ final class Meter {
                 sum(metrics, "process_cpu_seconds_total"),
                 sum(metrics, "process_resident_memory_bytes"),
                 sum(metrics, "commons_peer_sent_bytes_total"),
-                sum(metrics, "commons_peer_received_bytes_total"));
+                sum(metrics, "commons_peer_received_bytes_total"),
+                THREAD_SECONDS
+                        .matcher(metrics)
+                        .results()
+                        .collect(toMap(found -> found.group(1), found -> Double.parseDouble(found.group(2)))),
+                sum(metrics, "jvm_gc_seconds_total"));
         if (sample.cpuSeconds() < previous.cpuSeconds() || sample.sentBytes() < previous.sentBytes()) {
             earlierLives = previous.after(earlierLives);
         }

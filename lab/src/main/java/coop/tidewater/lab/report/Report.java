@@ -24,6 +24,8 @@ public record Report(
         long readsGivenUp,
         List<Batch> batches,
         Spread nodeCores,
+        Map<String, Double> busiestNodeCoresByThread,
+        Spread nodePausedShare,
         Spread nodeRssMb,
         Spread nodeMbitOut,
         Spread nodeMbitIn,

@@ -11,6 +11,7 @@ import coop.tidewater.lab.report.Report.Spread;
 import coop.tidewater.lab.report.ShareRecord.Recovery;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Workload;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,12 @@ public final class Reporter {
                         .mapToObj(this::batch)
                         .toList(),
                 cost(Usage.Cost::cores),
+                records.stream()
+                        .flatMap(record -> record.costs().stream())
+                        .max(Comparator.comparingDouble(Usage.Cost::cores))
+                        .map(Usage.Cost::coresByThread)
+                        .orElse(Map.of()),
+                cost(Usage.Cost::pausedShare),
                 cost(Usage.Cost::residentMegabytes),
                 cost(Usage.Cost::megabitsOut),
                 cost(Usage.Cost::megabitsIn),

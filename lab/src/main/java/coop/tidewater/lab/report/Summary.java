@@ -6,6 +6,8 @@ import coop.tidewater.lab.report.Report.Spread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A {@link Report} for people. Its last line has the waits and the verdict. */
 @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for two private methods.
@@ -46,6 +48,14 @@ public final class Summary {
 
     private void addNodes(Report report) {
         row("node cores", "%s", text(report.nodeCores(), "%.2f"));
+        row(
+                "busiest node",
+                "%s",
+                report.busiestNodeCoresByThread().entrySet().stream()
+                        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                        .map(thread -> String.format(Locale.ROOT, "%s %.2f", thread.getKey(), thread.getValue()))
+                        .collect(Collectors.joining(", ")));
+        row("node paused", "%s of the time", text(report.nodePausedShare(), "%.3f"));
         row("node memory", "%s", text(report.nodeRssMb(), "%.0f MB"));
         row(
                 "node traffic",
