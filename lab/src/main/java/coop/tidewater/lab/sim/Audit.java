@@ -9,6 +9,7 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class Audit {
         audit.readOrder();
         world.crowds().forEach(audit::checkAnswers);
         audit.countCredits();
+        world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.books()));
         world.honestMachines().forEach(machine -> machine.books().readEveryPost());
     }
 
@@ -50,6 +52,18 @@ final class Audit {
                 if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
                     referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
                 }
+            }
+        }
+    }
+
+    /** The referee took each block when it was new. It must still be on the disks, after all that they have been through. */
+    private void checkKeptBlocks(Books kept) {
+        for (long height = kept.keptFromHeight(); height <= kept.certified().height(); height++) {
+            Block agreed = referee.block(height);
+            if (kept.blocks(height, 1, 1).stream()
+                    .noneMatch(block ->
+                            block.header().equals(agreed.header()) && Arrays.equals(block.body(), agreed.body()))) {
+                referee.broken(Promise.P1, "a node has lost or changed block " + height);
             }
         }
     }

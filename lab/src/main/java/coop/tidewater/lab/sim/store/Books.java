@@ -34,6 +34,9 @@ public interface Books extends Donor, Restorable {
     /** The newest certified block that would survive a loss of power. */
     BlockHeader durable();
 
+    /** The blocks from here up must all be on the disk. Lower ones may have been pruned, or skipped by a snapshot. */
+    long keptFromHeight();
+
     /** Another disk, which holds what this one does now. */
     Books copy();
 

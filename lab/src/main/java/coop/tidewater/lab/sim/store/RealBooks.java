@@ -70,6 +70,15 @@ public final class RealBooks implements Books {
     }
 
     @Override
+    public long keptFromHeight() {
+        return upkeep.historyBytes() == Ledger.KEEP_ALL_HISTORY ? skippedHeight + 1 : keptFor(Shelf.SNAPSHOTS);
+    }
+
+    private long keptFor(long checkpoints) {
+        return 1 + Math.max(skippedHeight, certified().height() - checkpoints * cadence.blocksPerCheckpoint());
+    }
+
+    @Override
     public Books copy() {
         var copy = new RealBooks(genesis, store.copy(), upkeep, verifies, random);
         copy.skippedHeight = skippedHeight;
@@ -192,10 +201,7 @@ public final class RealBooks implements Books {
 
     /** A node has no receipts for the blocks that it has pruned, or that a snapshot took it past. */
     private Fate closed() {
-        long checkpoints =
-                upkeep.historyBytes() == Ledger.KEEP_ALL_HISTORY ? CHECKPOINTS_WITH_RECEIPTS : Shelf.SNAPSHOTS;
-        return new Fate.Closed(
-                1 + Math.max(skippedHeight, certified().height() - checkpoints * cadence.blocksPerCheckpoint()));
+        return new Fate.Closed(Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS)));
     }
 
     private static Fate verified(Receipt receipt) {

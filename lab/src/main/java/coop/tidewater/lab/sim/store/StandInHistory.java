@@ -102,6 +102,7 @@ public final class StandInHistory {
         private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
         private final StandInSnapshots snapshots = new StandInSnapshots();
         private BlockHeader applied = genesis.header();
+        private long skippedHeight;
 
         @Override
         public Head open() {
@@ -182,6 +183,7 @@ public final class StandInHistory {
 
         @Override
         public void restore(Anchor snapshot, List<EpochChange> changes) {
+            skippedHeight = Math.max(skippedHeight, snapshot.header().height());
             snapshots.restore(snapshot);
         }
 
@@ -204,6 +206,11 @@ public final class StandInHistory {
         @Override
         public Applied head() {
             return new Applied(certified(), genesis.roster());
+        }
+
+        @Override
+        public long keptFromHeight() {
+            return skippedHeight + 1;
         }
 
         @Override
