@@ -23,6 +23,7 @@ final class FinalOrder {
     private static final int LANDMARK_SPACING = 64;
 
     private static final int ATTEMPTS_PER_NODE = 3;
+    private static final int FETCHES_AT_ONCE = 16;
 
     private final Stage stage;
     private final List<Integer> nodes;
@@ -51,10 +52,15 @@ final class FinalOrder {
 
     void followTo(long position, long height) {
         balances.reached(tip.position());
-        CompletableFuture<Optional<List<Block>>> next = fetch(tip.height() + 1);
+        var asked = new TreeMap<Long, CompletableFuture<Optional<List<Block>>>>();
         int failures = 0;
         while (tip.position() < position || tip.height() < height) {
-            List<Block> blocks = next.join().orElse(List.of());
+            long next = tip.height() + 1;
+            if (asked.floorKey(next) == null) {
+                asked.put(next, fetch(next));
+            }
+            var answer = asked.pollFirstEntry();
+            List<Block> blocks = answer.getValue().join().orElse(List.of());
             failures = blocks.isEmpty() ? failures + 1 : 0;
             if (failures > ATTEMPTS_PER_NODE * nodes.size()) {
                 findings.add(
@@ -63,8 +69,14 @@ final class FinalOrder {
                                 .formatted(tip.height() + 1));
                 return;
             }
-            next = fetch(tip.height() + blocks.size() + 1);
-            blocks.forEach(this::follow);
+            // An answer's length is not known beforehand, so the stretches overlap a little.
+            int stride = Math.max(1, blocks.size() * 3 / 4);
+            for (long from = (asked.isEmpty() ? answer.getKey() : asked.lastKey()) + stride;
+                    !blocks.isEmpty() && asked.size() < FETCHES_AT_ONCE && from <= height;
+                    from += stride) {
+                asked.put(from, fetch(from));
+            }
+            blocks.stream().filter(block -> block.header().height() >= next).forEach(this::follow);
         }
     }
 
