@@ -32,6 +32,12 @@ final class Author {
     /** The pace while rounds are decided but not certified: more of them would only fill memory. */
     private static final int CRAWL_MILLIS = 5_000;
 
+    /** A round that lasts longer gets only the events that help it. */
+    private static final int FREE_MILLIS = 1_000;
+
+    /** In round trips to the far end of a supermajority. A round that has lasted this long has had its stragglers. */
+    private static final double AMPLE_ROUND_TRIPS = 1.8;
+
     private static final int MAX_UNCERTIFIED_ROUNDS = 25;
 
     private final Context context;
@@ -44,6 +50,7 @@ final class Author {
     private final Outbox outbox;
     private final Consumer<Event> publish;
     private final int self;
+    private final int freeEvents;
 
     /** For each creator, the newest slot that an own event has named. */
     private final long[] namedSlots;
@@ -72,6 +79,7 @@ final class Author {
         this.newest = newest;
         this.publish = publish;
         this.self = roster.creatorOf(context.self());
+        this.freeEvents = Math.clamp(FREE_MILLIS / pace.eventMillis(), 2, Limits.FREE_EVENTS_PER_ROUND);
         this.namedSlots = new long[roster.size()];
         Arrays.fill(namedSlots, -1);
     }
@@ -128,7 +136,7 @@ final class Author {
 
     private void createIfOfUse(boolean isDue, boolean isCurrent) {
         Event selfParent = newest == null ? null : graph.find(newest);
-        boolean isFree = newest == null || newest.index() + 1 < Limits.FREE_EVENTS_PER_ROUND;
+        boolean isFree = newest == null || newest.index() + 1 < freeEvents;
         List<EventRef> parents = parents(selfParent, isFree ? pace.maxOtherParents() : roster.size());
         Draft draft = graph.draft(self, parents);
         boolean advances = draft.round() > round();
@@ -158,7 +166,8 @@ final class Author {
     private boolean awaitsStragglers(long round) {
         if (round > awaitedRound) {
             awaitedRound = round;
-            awaitedUntilMillis = context.nowMillis() + pace.stragglerMillis();
+            long ampleMillis = (long) (AMPLE_ROUND_TRIPS * context.peers().supermajorityRoundTripMillis());
+            awaitedUntilMillis = Math.min(context.nowMillis() + pace.stragglerMillis(), witnessMillis + ampleMillis);
         }
         for (int creator = 0; creator < roster.size() && context.nowMillis() < awaitedUntilMillis; creator++) {
             Event tip = tips.of(creator);

@@ -214,7 +214,8 @@ final class Intake {
             context.tally().add(Mark.EVENTS_OVER_LIMIT);
             return false;
         }
-        if (want.round() < graph.decidedRound()
+        boolean isFarAhead = Slot.indexOf(want.packedSlot()) >= 2 && graph.first(want.packedSlot() - 2) == null;
+        if ((want.round() < graph.decidedRound() || isFarAhead)
                 && Slot.creatorOf(want.packedSlot()) == orphan.sketch.ref().creator()) {
             pullChainAtOnce(want.packedSlot());
         }
@@ -223,7 +224,7 @@ final class Intake {
     }
 
     /**
-     * An event of a decided round is not on its way, and nor are those before it. Found one by one, a round trip each,
+     * An event of a decided round, or one far beyond its creator's last, is not on its way, and nor are those before it. Found one by one, a round trip each,
      * they could take longer than the orphans above them are kept.
      */
     private void pullChainAtOnce(long newestSlot) {

@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
  * item is sent again until it is settled. Sending twice is harmless, because the ledger applies an action only once.
  */
 final class Outbox {
-    private static final long MAX_UNSETTLED_BYTES = 32 << 20;
+    /**
+     * The outbox holds this, and what it has lately been settling in {@link #MAX_HOLD_SECONDS}. More would only wait, and
+     * its clients would meanwhile send copies to every other node.
+     */
+    private static final long BASE_UNSETTLED_BYTES = 1 << 20;
+
+    private static final int MAX_HOLD_SECONDS = 3;
 
     /** Clients are refused once an item has queued this long: it is then quicker for them to go elsewhere. */
     private static final int MAX_QUEUE_MILLIS = 500;
 
+    private static final int SETTLED_MEMORY_MILLIS = 2_000;
     private static final int HAND_ON_MILLIS = 2;
     private static final int REVIEW_MILLIS = 50;
 
@@ -36,6 +43,7 @@ final class Outbox {
     private static final int LOST_ROUNDS = 10;
 
     private static final int LOST_MILLIS = 3_000;
+    private static final int FULL_MILLIS = 500;
     private static final int SHUN_MILLIS = 10_000;
 
     /** Beyond this the item is left to its client, who is asking other nodes by now. */
@@ -64,6 +72,7 @@ final class Outbox {
 
     private final Map<Long, Dispatch> dispatches = new LinkedHashMap<>();
     private final Sightings sightings = new Sightings();
+    private final Rate settledBytes = new Rate(SETTLED_MEMORY_MILLIS);
     private final Cargo cargo;
     private final Uplink uplink;
 
@@ -100,7 +109,8 @@ final class Outbox {
             return true;
         }
         boolean isJammed = !queue.isEmpty() && context.nowMillis() - queue.getFirst().queuedMillis > MAX_QUEUE_MILLIS;
-        if (isJammed || unsettledBytes >= MAX_UNSETTLED_BYTES) {
+        double maxBytes = BASE_UNSETTLED_BYTES + MAX_HOLD_SECONDS * settledBytes.perSecond(context.nowMillis());
+        if (isJammed || unsettledBytes >= maxBytes) {
             return false;
         }
         var entry = new Entry(item);
@@ -116,6 +126,7 @@ final class Outbox {
         Entry entry = unsettled.remove(item);
         if (entry != null) {
             entry.isSettled = true;
+            settledBytes.add(context.nowMillis(), item.encodedBytes());
             unsettledBytes -= item.encodedBytes();
         }
     }
@@ -177,7 +188,7 @@ final class Outbox {
         if (dispatch != null && carrier != null && carrier.id == peer) {
             dispatches.remove(number);
             carrier.parcelsOut--;
-            carrier.fullUntilMillis = context.nowMillis() + 2L * uplink.eventMillis();
+            carrier.fullUntilMillis = context.nowMillis() + FULL_MILLIS;
             dispatch.entries().reversed().forEach(this::requeue);
         }
     }
@@ -206,7 +217,10 @@ final class Outbox {
         }
         if (now >= handOnMillis) {
             handOnMillis = now + HAND_ON_MILLIS;
-            while (!queue.isEmpty() && queuedBytes > keptBytes && handOn(round, isLively)) {
+            while (!queue.isEmpty()
+                    && queuedBytes > keptBytes
+                    && uplink.hasRoomForParcel()
+                    && handOn(round, isLively)) {
                 // Parcels are small, so that no carrier's event is held up by one.
             }
         }
@@ -225,7 +239,9 @@ final class Outbox {
         long now = context.nowMillis();
         Peer carrier = context.peers()
                 .choose(
-                        peer -> Math.max(peer.shunnedUntilMillis, peer.fullUntilMillis) <= now && isLively.test(peer),
+                        peer -> Math.max(peer.shunnedUntilMillis, peer.fullUntilMillis) <= now
+                                && isLively.test(peer)
+                                && !uplink.isFull(peer.loadBytes.perSecond(now)),
                         peer -> peer.roundTripMillis / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
         if (carrier == null) {
             return false;
@@ -236,6 +252,7 @@ final class Outbox {
                     nextNumber++, entries.stream().map(entry -> entry.item).toList());
             dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now));
             carrier.parcelsOut++;
+            uplink.spendOnParcel(parcel.sizeBytes());
             carrier.loadBytes.add(now, parcel.sizeBytes());
             context.effects().send(carrier.id, parcel);
             context.tally().add(Mark.ITEMS_HANDED_ON, entries.size());

@@ -100,6 +100,16 @@ final class Peers {
         return heights.length > roster.tolerated() ? heights[heights.length - 1 - roster.tolerated()] : -1;
     }
 
+    /** The round trip to the farthest node of the nearest supermajority. */
+    long supermajorityRoundTripMillis() {
+        return seated.stream()
+                .mapToLong(peer -> peer.roundTripMillis)
+                .sorted()
+                .limit(roster.supermajority() - 1L)
+                .max()
+                .orElse(0);
+    }
+
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
     @Nullable
     Peer choose(Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {

@@ -1,11 +1,21 @@
 package coop.tidewater.node.core;
 
-/** An amount per second, averaged over the last half second or so. */
+/** An amount per second, averaged over the recent past. */
 final class Rate {
-    private static final double MEMORY_MILLIS = 500;
+    private static final int USUAL_MEMORY_MILLIS = 500;
+
+    private final double memoryMillis;
 
     private double recent;
     private long recentMillis;
+
+    Rate() {
+        this(USUAL_MEMORY_MILLIS);
+    }
+
+    Rate(int memoryMillis) {
+        this.memoryMillis = memoryMillis;
+    }
 
     void add(long nowMillis, long amount) {
         recent = recent(nowMillis) + amount;
@@ -13,10 +23,10 @@ final class Rate {
     }
 
     double perSecond(long nowMillis) {
-        return recent(nowMillis) * 1000 / MEMORY_MILLIS;
+        return recent(nowMillis) * 1000 / memoryMillis;
     }
 
     private double recent(long nowMillis) {
-        return recent * Math.exp((recentMillis - nowMillis) / MEMORY_MILLIS);
+        return recent * Math.exp((recentMillis - nowMillis) / memoryMillis);
     }
 }

@@ -178,11 +178,13 @@ final class Repair {
             return ORPHAN_PATIENCE_MILLIS;
         }
         BitSet holders = gap.pulls < 2 ? gap.holders : holdersOfDescendants(gap);
-        int fanout = want.kind() == Want.Kind.OTHER_THAN ? 1 : Math.clamp(gap.pulls, 1, MAX_FANOUT);
+        boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
+        int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
-        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2);
+        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, isProbe);
         if (chosen.isEmpty()) {
-            return context.random().nextLong(THROTTLED_MILLIS / 4, THROTTLED_MILLIS);
+            return (isProbe ? ORPHAN_PATIENCE_MILLIS : 0)
+                    + context.random().nextLong(THROTTLED_MILLIS / 4, THROTTLED_MILLIS);
         }
         for (Peer peer : chosen) {
             peer.pulls.spend(1);
@@ -191,7 +193,7 @@ final class Repair {
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
         }
         gap.pulls++;
-        long slackMillis = want.kind() == Want.Kind.OTHER_THAN ? ORPHAN_PATIENCE_MILLIS : RETRY_SLACK_MILLIS;
+        long slackMillis = isProbe ? ORPHAN_PATIENCE_MILLIS : RETRY_SLACK_MILLIS;
         return Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
     }
 
@@ -220,7 +222,7 @@ final class Repair {
     }
 
     /** At first the nearest of a few; later any, so that a near liar cannot hold the event back for ever. */
-    private List<Peer> choose(BitSet holders, int count, boolean preferNear) {
+    private List<Peer> choose(BitSet holders, int count, boolean preferNear, boolean isProbe) {
         var candidates = new ArrayList<Peer>();
         holders.stream()
                 .mapToObj(context.peers()::get)
@@ -229,7 +231,9 @@ final class Repair {
         if (candidates.isEmpty()) {
             candidates.addAll(context.peers().seated());
         }
-        candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < 1);
+        // A probe nearly always finds nothing, so it gets only what real pulls leave over.
+        int reserve = isProbe ? pullsAtOnce - 1 : 1;
+        candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < reserve);
         int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
         for (int i = 0; i < drawn; i++) {
             candidates.set(i, candidates.set(context.random().nextInt(i, candidates.size()), candidates.get(i)));

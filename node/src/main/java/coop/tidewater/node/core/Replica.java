@@ -70,8 +70,8 @@ public final class Replica {
         leap = new Leap(context, chain);
         long linkBytesPerSecond = settings.pace().apply(start.roster().size()).uplinkBytesPerSecond();
         pieces = new Pieces(context, linkBytesPerSecond);
-        supply = new Supply(context, linkBytesPerSecond);
         outbox = new Outbox(context);
+        supply = new Supply(context, outbox.uplink());
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
         epoch = begin(start.roster(), false);

@@ -8,10 +8,10 @@ import java.util.SequencedMap;
 
 /**
  * Answers the peers that are catching up. They take turns, one answer is read at a time, and all of them together get
- * only a share of the uplink, so neither a crowd nor a greedy peer slows this node's gossip.
+ * only what gossip leaves of the uplink, so neither a crowd nor a greedy peer slows this node's gossip.
  */
 final class Supply {
-    private static final double SHARE_OF_UPLINK = 0.4;
+
     private static final int BURST_MILLIS = 20;
     /** More than an honest peer asks at once. The rest is dropped. */
     private static final int MAX_REQUESTS_PER_PEER = 2 * Pieces.MAX_ASKED_PER_PEER;
@@ -19,14 +19,14 @@ final class Supply {
     private static final int ANSWER_OVERHEAD_BYTES = 2 << 10;
 
     private final Context context;
-    private final double bytesPerSecond;
+    private final Uplink uplink;
     private final Allowance bytes = new Allowance();
     private final SequencedMap<Integer, Queue<Message.Request>> turns = new LinkedHashMap<>();
     private boolean isReading;
 
-    Supply(Context context, long uplinkBytesPerSecond) {
+    Supply(Context context, Uplink uplink) {
         this.context = context;
-        this.bytesPerSecond = SHARE_OF_UPLINK * uplinkBytesPerSecond;
+        this.uplink = uplink;
     }
 
     void receive(int peer, Message.Request request) {
@@ -50,6 +50,7 @@ final class Supply {
         if (isReading || turns.isEmpty()) {
             return Long.MAX_VALUE;
         }
+        double bytesPerSecond = uplink.spareBytesPerSecond();
         double balance = bytes.refill(context.nowMillis(), bytesPerSecond, bytesPerSecond * BURST_MILLIS / 1000);
         if (balance < 0) {
             return context.nowMillis() + 1 + (long) (-balance * 1000 / bytesPerSecond);

@@ -24,11 +24,23 @@ final class Uplink {
     private static final double GAIN_WHEN_ON_TIME = 0.02;
     private static final double MIN_HEALTH = 0.02;
 
+    /** What no peer takes is carried at this rate at least. If every link is clogged, only carrying ends the jam. */
+    private static final double LAST_RESORT_HEALTH = 0.3;
+
+    /** Parcels that are declined go out again, and without a limit they would fill the link. */
+    private static final double PARCEL_SHARE = 0.25;
+
+    /** Gossip and the peers that are catching up get this much of the link between them. */
+    private static final double SHARE_WITH_CATCH_UP = 0.5;
+
+    private static final double MIN_CATCH_UP_SHARE = 0.1;
+
     private static final int PARCELS_PER_EVENT = 4;
     private static final int MAX_PARCEL_BYTES = 64 << 10;
 
     private final Context context;
     private final Allowance payloadBytes = new Allowance();
+    private final Allowance parcelBytes = new Allowance();
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
     private int eventMillis;
@@ -60,7 +72,7 @@ final class Uplink {
 
     /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
     long roomBytes() {
-        double perSecond = FULL_SHARE * health * bytesPerPeerPerSecond();
+        double perSecond = FULL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * bytesPerPeerPerSecond();
         return (long)
                 payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
     }
@@ -73,14 +85,34 @@ final class Uplink {
         payloadBytes.spend(bytes);
     }
 
+    boolean hasRoomForParcel() {
+        double perSecond = PARCEL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * linkBytesPerSecond;
+        return parcelBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis / 1000) > 0;
+    }
+
+    void spendOnParcel(long bytes) {
+        parcelBytes.spend(bytes);
+    }
+
+    /** What is left for peers that are catching up. They can ask another node, and gossip cannot. */
+    double spareBytesPerSecond() {
+        return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - meanShare())
+                * Math.max(health, MIN_CATCH_UP_SHARE)
+                * linkBytesPerSecond;
+    }
+
+    /** How much of its link the mean node's payload takes. */
+    private double meanShare() {
+        return networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
+    }
+
     long comfortableBytesPerEvent() {
         return bytesPerEvent(comfortableShare() * health);
     }
 
     /** There is no point in handing items on to peers that are just as busy. */
     private double comfortableShare() {
-        double meanShare = networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
-        return Math.clamp(ABOVE_MEAN * meanShare, COMFORTABLE_SHARE, FULL_SHARE);
+        return Math.clamp(ABOVE_MEAN * meanShare(), COMFORTABLE_SHARE, FULL_SHARE);
     }
 
     /** A node whose own events are late takes no parcels. */
@@ -94,6 +126,10 @@ final class Uplink {
 
     long maxParcelBytes() {
         return MAX_PARCEL_BYTES + 2L * Item.MAX_BYTES;
+    }
+
+    boolean isFull(double loadBytesPerSecond) {
+        return loadBytesPerSecond >= FULL_SHARE * bytesPerPeerPerSecond();
     }
 
     /** How long an event takes to reach its last peer, from a node with this load and a link like ours. */

@@ -115,15 +115,15 @@ public final class Port {
 
     /** When the letter will have left. */
     long upload(Letter letter) {
-        downlink.cross(Tcp.acknowledgementBytes(letter.sizeBytes()), conditions.megabitsDown(), agenda.nowMicros());
-        return uplink.cross(Tcp.wireBytes(letter.sizeBytes()), conditions.megabitsUp(), agenda.nowMicros());
+        downlink.cross(Tcp.acknowledgementBytes(letter), conditions.megabitsDown(), agenda.nowMicros());
+        return uplink.cross(Tcp.wireBytes(letter), conditions.megabitsUp(), agenda.nowMicros());
     }
 
     /** When the letter, which has reached this port, will have come in. */
     long download(Letter letter) {
         messageBytesIn.computeIfAbsent(letter.sent().getClass(), _ -> new long[1])[0] += letter.sizeBytes();
-        uplink.cross(Tcp.acknowledgementBytes(letter.sizeBytes()), conditions.megabitsUp(), agenda.nowMicros());
-        return downlink.cross(Tcp.wireBytes(letter.sizeBytes()), conditions.megabitsDown(), agenda.nowMicros());
+        uplink.cross(Tcp.acknowledgementBytes(letter), conditions.megabitsUp(), agenda.nowMicros());
+        return downlink.cross(Tcp.wireBytes(letter), conditions.megabitsDown(), agenda.nowMicros());
     }
 
     void deliver(Link link, Letter letter) {

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim.net;
 
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.node.core.Vouch;
 import java.util.random.RandomGenerator;
 
 /** What TLS over TCP adds to a message, in bytes and in time. The congestion window is not modelled. */
@@ -20,7 +21,7 @@ final class Tcp {
 
     private Tcp() {}
 
-    /** Each message goes in records and segments of its own, which is the worst case. */
+    /** A message in records and segments of its own, which is the worst case. */
     private static int streamBytes(int messageBytes) {
         int framed = LENGTH_BYTES + messageBytes;
         return framed + Math.ceilDiv(framed, TLS_RECORD_BYTES) * TLS_OVERHEAD_BYTES;
@@ -30,13 +31,19 @@ final class Tcp {
         return Math.ceilDiv(streamBytes(messageBytes), SEGMENT_BYTES);
     }
 
-    static int wireBytes(int messageBytes) {
-        return streamBytes(messageBytes) + segments(messageBytes) * HEADER_BYTES;
+    /** A node writes its vouch together with its event, so it adds only its part of that write's segments. */
+    static int wireBytes(Letter letter) {
+        int bytes = letter.sizeBytes();
+        return letter.sent() instanceof Vouch
+                ? LENGTH_BYTES + bytes + Math.ceilDiv(bytes * HEADER_BYTES, SEGMENT_BYTES)
+                : streamBytes(bytes) + segments(bytes) * HEADER_BYTES;
     }
 
     /** What flows the other way: an acknowledgement for every second segment, and for the last. */
-    static int acknowledgementBytes(int messageBytes) {
-        return Math.ceilDiv(segments(messageBytes), 2) * HEADER_BYTES;
+    static int acknowledgementBytes(Letter letter) {
+        return letter.sent() instanceof Vouch
+                ? Math.ceilDiv(letter.sizeBytes() * HEADER_BYTES, 2 * SEGMENT_BYTES)
+                : Math.ceilDiv(segments(letter.sizeBytes()), 2) * HEADER_BYTES;
     }
 
     /**
