@@ -13,6 +13,11 @@ public record NodeFolder(Path path) {
     private static final String KEYS = "node.key";
     private static final String DATA = "data";
 
+    /** The collector that does not stop the node needs room, and a core, to work beside it. */
+    private static final int PAUSELESS_HEAP_MEGABYTES = 2048;
+
+    private static final int PAUSELESS_CORES = 4;
+
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
     }
@@ -70,7 +75,7 @@ public record NodeFolder(Path path) {
                 "-Xms" + Math.min(heapMegabytes, 256) + "m",
                 "-Xmx" + heapMegabytes + "m",
                 "-XX:ActiveProcessorCount=" + cores,
-                "-XX:+UseG1GC",
+                heapMegabytes >= PAUSELESS_HEAP_MEGABYTES && cores >= PAUSELESS_CORES ? "-XX:+UseZGC" : "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=50",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
