@@ -6,11 +6,14 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { catchesEveryPlant } from './check/plants.js';
 import { report } from './check/report.js';
+import { churnRoster } from './faults/faults.js';
 import { Federation } from './faults/federation.js';
 import { Machine } from './faults/machine.js';
 import { Power } from './faults/power.js';
 import { bouts, fight } from './faults/schedule.js';
 import { Switchboard } from './faults/switchboard.js';
+import { slowestCheckMillis } from './protocol/pairing.js';
+import { Random } from './random.js';
 import { Log, now } from './record/log.js';
 import { Recorder } from './record/recorder.js';
 
@@ -25,6 +28,9 @@ const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits 
           Loads that network and checks the record. You inflict the faults, and heal them all before the time is up.
   check   --record FILE [--apart FROM-UNTIL]...
           Checks a record again. Between those seconds since 1970, you kept any supermajority from meeting.`;
+
+/** With the first bit of the seed, a node that is away for some seconds comes back by a snapshot. With the second, epochs are short. */
+const [SNAPSHOT_BIT, CHURN_BIT] = [1, 2];
 
 const text = (fallback) => ({ type: 'string', ...(fallback && { default: fallback }) });
 
@@ -46,6 +52,7 @@ async function recordDuring(federation, log, path, trouble) {
   } catch (error) {
     log.announce('brokenOff', { why: error.stack });
   }
+  log.announce('done', { slowestCheckMillis });
   await log.close();
   return Log.read(path);
 }
@@ -60,17 +67,19 @@ const commands = {
     await switchboard.open(places);
     const path = options.record ?? federation.path('record.jsonl');
     const log = new Log(path);
-    // With snapshots this close, a node that is away for some seconds comes back by one.
-    const snapshots = options.seed % 2 === 1 ? ['snapshot-blocks = 16'] : [];
+    const snapshots = options.seed & SNAPSHOT_BIT ? ['snapshot-blocks = 16'] : [];
     const power = await Power.install(federation);
     const machines = places.map((_, id) => new Machine(id, federation, [...switchboard.settingsOf(id), ...snapshots], power, log));
     await Promise.all(machines.map((machine) => machine.plugIn()));
     machines.forEach((machine) => machine.start());
     const entries = await recordDuring(federation, log, path, async (recorder, end) => {
+      const scene = { seed: options.seed, random: new Random(options.seed, 'churn'), federation, machines, switchboard, recorder };
+      const churning = options.seed & CHURN_BIT && churnRoster(scene, () => now() > end);
       for (const bout of bouts(options.seed, places.length, options.only?.split(','))) {
-        if (now() > end) return;
-        await fight(bout, { seed: options.seed, federation, machines, switchboard, recorder });
+        if (now() > end) break;
+        await fight(bout, scene);
       }
+      await recorder.expect('the roster comes to rest', Promise.resolve(churning));
     });
     await Promise.all(machines.map((machine) => machine.kill()));
     const isKept = report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));

@@ -5,6 +5,7 @@ import { changes } from '../protocol/actions.js';
 const HOUR_MILLIS = 3_600_000;
 
 const isSeated = (id, { seats }) => seats.some((seat) => seat.id === id);
+const holdsSeat = (candidate, { seats }) => seats.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
 
 /** The checker holds a node that starts on an old or empty disk to all that the clients had seen when it went down. */
 async function startAfresh(machine, { recorder }, spoil, ...flags) {
@@ -25,11 +26,19 @@ async function startOnBackup(machine, scene, ...flags) {
 /** New keys and an empty disk, through the roster. */
 async function reseat(machine, { federation, recorder }) {
   await machine.kill();
-  const candidate = await federation.renew(machine.id);
+  await federation.renew(machine.id);
+  const candidate = federation.candidate(machine.id);
   await machine.plugIn();
-  const isDone = ({ seats }) => seats.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
-  await recorder.council.decide((governance) => !isDone(governance) && changes[isSeated(machine.id, governance) ? 'replace' : 'admit'](candidate));
+  await recorder.council.decide((governance) => !holdsSeat(candidate, governance) && changes[isSeated(machine.id, governance) ? 'replace' : 'admit'](candidate));
   machine.start();
+}
+
+/** Replaces a seat by itself, again and again, so that the other faults fall on the ends of epochs. */
+export async function churnRoster({ federation, machines, random, recorder }, isOver) {
+  for (; !isOver(); await sleep(random.below(4_000))) {
+    const candidate = federation.candidate(random.below(machines.length));
+    await recorder.council.decide((governance) => holdsSeat(candidate, governance) && changes.replace(candidate));
+  }
 }
 
 /** A liar that may have left proof comes back with new keys. */
@@ -134,7 +143,7 @@ async function stopAll({ machines, random }, how) {
   return () => Promise.all(stopped.map((machine) => sleep(random.below(3_000)).then(() => machine.start())));
 }
 
-/** Faults that leave no supermajority. */
+/** Faults that strike a third of the nodes or more. */
 export const ofAll = {
   split(scene) {
     const sides = halves(scene).map(idsOf);
@@ -144,6 +153,25 @@ export const ofAll = {
   'kill all': (scene) => stopAll(scene, (machine) => machine.kill()),
 
   'power loss everywhere': (scene) => stopAll(scene, (machine) => machine.losePower()),
+
+  async 'power loss here and there'({ machines, random }) {
+    const running = machines.filter(({ isRunning }) => isRunning);
+    const plans = running.map(() => [random.below(6_000), random.below(6_000)]);
+    await Promise.all(running.map(async (machine, index) => {
+      for (const millis of plans[index]) await sleep(millis).then(() => machine.losePower()).then(() => machine.start());
+    }));
+    return () => {};
+  },
+
+  async 'flapping links'({ machines, random, switchboard }) {
+    for (let left = 10; left > 0; left--) {
+      const isDown = machines.map(() => machines.map(() => random.chance(0.4)));
+      const heal = switchboard.cut((from, to) => isDown[from][to]);
+      await sleep(random.between(100, 2_000));
+      heal();
+    }
+    return () => {};
+  },
 
   async 'kill half'(scene) {
     const [spared, struck] = halves(scene);

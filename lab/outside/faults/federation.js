@@ -13,6 +13,7 @@ const BRIEF_JVM = { ...process.env, COMMONS_JAVA_OPTIONS: '-XX:TieredStopAtLevel
 const COMMANDS_AT_ONCE = Math.min(4, availableParallelism());
 
 export class Federation {
+  #candidates = [];
   #settingsOfJava;
 
   constructor(folder) {
@@ -52,12 +53,15 @@ export class Federation {
     };
   }
 
-  /** Gives the co-op a new node, with new keys and an empty disk, and returns its candidate. */
+  /** Gives the co-op a new node, with new keys and an empty disk. */
   async renew(id) {
     rmSync(this.path(`coop${id}/node`), { recursive: true });
     await this.#init(id);
     await this.#configure(id, '--newcomer');
-    return fromHex(readFileSync(this.path(`coop${id}/descriptor`), 'utf8').match(/^[0-9a-f]+$/m)[0]);
+  }
+
+  candidate(id) {
+    return this.#candidates[id];
   }
 
   /** The command for one of the laboratory's classes, which inflict what a signal cannot: lies, and the loss of unsynced writes. */
@@ -68,8 +72,9 @@ export class Federation {
     return [resolve(home, 'bin/java'), '-cp', this.path('program/dist/*'), `coop.tidewater.lab.${className}`];
   }
 
-  #init(id) {
-    return this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`);
+  async #init(id) {
+    await this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`);
+    this.#candidates[id] = fromHex(readFileSync(this.path(`coop${id}/descriptor`), 'utf8').match(/^[0-9a-f]+$/m)[0]);
   }
 
   #configure(id, ...flags) {

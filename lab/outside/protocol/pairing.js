@@ -8,8 +8,11 @@ const THREADS = 3;
 
 const threads = [];
 
+/** The longest that a check has taken, queueing included. If it is seconds, the clients were slow, whatever the network was. */
+export let slowestCheckMillis = 0;
+
 /** FastAggregateVerify. Everything is in hexadecimal. */
-export function aggregateHolds(keys, message, signature) {
+export async function aggregateHolds(keys, message, signature) {
   while (threads.length < THREADS) {
     const thread = { worker: new Worker(new URL(import.meta.url)), waiting: [] };
     thread.worker.on('message', (holds) => thread.waiting.shift()(holds));
@@ -17,7 +20,10 @@ export function aggregateHolds(keys, message, signature) {
   }
   const idlest = threads.reduce((a, b) => (b.waiting.length < a.waiting.length ? b : a));
   idlest.worker.postMessage({ keys, message, signature });
-  return new Promise((resolve) => idlest.waiting.push(resolve));
+  const started = Date.now();
+  const holds = await new Promise((resolve) => idlest.waiting.push(resolve));
+  slowestCheckMillis = Math.max(slowestCheckMillis, Date.now() - started);
+  return holds;
 }
 
 if (!isMainThread) {

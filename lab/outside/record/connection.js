@@ -18,7 +18,7 @@ export class Connection {
   #unsent = [];
   #waiting = new Map();
   #nextTag = 0;
-  #anchor = null;
+  #anchor = Promise.resolve(null);
   #reading = Promise.resolve();
   #silence;
 
@@ -62,7 +62,7 @@ export class Connection {
       for (const reader = new Reader(message); !reader.isDone; ) {
         const frame = shapes.frame(reader);
         if (frame.kind === 'nextEpoch') this.#observer.header(await this.#trust.follow(frame));
-        if (frame.kind === 'at') this.#observer.header((this.#anchor = await this.#trust.open(frame)));
+        if (frame.kind === 'at') this.#anchor = this.#prove(frame);
         if (frame.kind === 'reply') this.#answer(frame);
       }
     } catch (error) {
@@ -71,9 +71,21 @@ export class Connection {
     }
   }
 
+  /** Reading goes on meanwhile, so that several headers are checked at once. Gives null for one that does not hold. */
+  async #prove(anchor) {
+    try {
+      const header = await this.#trust.open(anchor);
+      this.#observer.header(header);
+      return header;
+    } catch (error) {
+      this.#observer.unproved(error.message);
+      return null;
+    }
+  }
+
   #answer({ tag, reply }) {
     demand(this.#waiting.has(tag), 'a reply to no request');
-    this.#waiting.get(tag)({ reply, anchor: this.#anchor });
+    this.#waiting.get(tag)(this.#anchor.then((anchor) => ({ reply, anchor })));
     this.#waiting.delete(tag);
   }
 
