@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath, pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { test as base, expect } from "@playwright/test";
-import { Client, Member, type Operation, parseKeyFile, queries } from "../src/index.ts";
+import { Client, Member, type Operation, parseKeyFile, queries, supermajority } from "../src/index.ts";
 
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const COMMONS = join(ROOT, "commons");
@@ -18,12 +18,13 @@ export const PAGE_ON_DISK = pathToFileURL(
 
 export const test = base.extend<{ seats: number; network: Network }>({
   seats: [4, { option: true }],
-  network: async ({ seats }, use) => {
+  network: async ({ seats, browser }, use) => {
     const network = new Network();
     try {
       await network.start(seats);
       await use(network);
     } finally {
+      for (const context of browser.contexts()) await context.close();
       await network.stop();
     }
   },
@@ -88,10 +89,11 @@ export class Network {
     return new Member(this.client(), (otherAccount ?? account) as bigint, key);
   }
 
-  /** Has the first three operators propose, approve and enact a change. */
+  /** Has just enough operators propose, approve and enact a change. */
   async decide(change: (Operation & { kind: "propose" })["change"]): Promise<void> {
     const operators = (await this.client().read(queries.governance())).value?.operators ?? [];
-    const [first, ...others] = [0, 1, 2].map((seat) => this.member(`operator${seat}`, operators[seat]?.account)) as [
+    const enough = operators.slice(0, supermajority(operators.length));
+    const [first, ...others] = enough.map(({ seatId, account }) => this.member(`operator${seatId}`, account)) as [
       Member,
       ...Member[],
     ];

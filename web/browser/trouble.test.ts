@@ -49,16 +49,14 @@ test("the network page shows famous witnesses, the wait and who is missing, thou
   await page.getByRole("link", { name: "Network" }).click();
   await expect(page.getByText("4 of 4")).toBeVisible();
   await expect(page.locator(".graph .famous").first()).toBeAttached();
-  const alice = network.member("alice");
-  await expect(async () => {
-    await alice.act({ kind: "transfer", recipient: 1n, amount: 1n });
-    await expect(page.getByText(/^\d+\.\d\d s$/)).toBeVisible({ timeout: 2_000 });
-  }).toPass();
+  const crowd = await Crowd.gather(network);
+  await expect(page.getByText(/^\d+\.\d\d s$/)).toBeVisible();
 
   network.signal(3, "SIGKILL");
 
   await expect(page.getByRole("button", { name: "Node 3" })).toContainText("not connected");
   await expect(page.getByText("3 of 4")).toBeVisible();
+  await crowd.audit();
 });
 
 test.describe("with a seat to spare", () => {

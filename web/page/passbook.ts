@@ -4,7 +4,7 @@ import type { Connection } from "./connection.ts";
 import type { Shelf } from "./shelf.ts";
 
 const MAX_STORED_ENTRIES = 500;
-const MAX_PAGES_PER_SEARCH = 4;
+const PAGES_PER_LOOK_BACK = 4;
 
 export const positionOf = (entry: Entry) => entry.receipt.inclusion.position;
 
@@ -35,7 +35,8 @@ export class Passbook {
 
   async searchEarlier(): Promise<void> {
     const through = this.unsearchedThrough.value;
-    const rest = await this.#pages(0n, through);
+    let rest = through;
+    for (let pages = 0; pages < PAGES_PER_LOOK_BACK && rest > 0n; pages++) rest = await this.#page(0n, rest);
     if (this.unsearchedThrough.value === through) this.unsearchedThrough.value = rest;
   }
 
@@ -49,17 +50,14 @@ export class Passbook {
   }
 
   async #search(after: bigint, through: bigint): Promise<void> {
-    const rest = await this.#pages(after, through).catch(() => through);
+    const rest = await this.#page(after, through).catch(() => through);
     if (rest > after && rest > this.unsearchedThrough.value) this.unsearchedThrough.value = rest;
   }
 
-  async #pages(after: bigint, through: bigint): Promise<bigint> {
-    for (let pages = 0; pages < MAX_PAGES_PER_SEARCH && through > after; pages++) {
-      const page = await statement(this.connection.client, this.account, after, through, this.connection.once);
-      for (const entry of page.entries) this.add(entry);
-      through = page.rest;
-    }
-    return through;
+  async #page(after: bigint, through: bigint): Promise<bigint> {
+    const page = await statement(this.connection.client, this.account, after, through, this.connection.once);
+    for (const entry of page.entries) this.add(entry);
+    return page.rest;
   }
 }
 

@@ -24,6 +24,30 @@ export interface GraphJson {
   readonly events: readonly EventJson[];
 }
 
+const MAX_LISTED = 2_048;
+
+/** The graph is only a node's word. This gives something that can be drawn, or throws, so that another node is asked. */
+export function drawable({ round, receipts, waitedSeconds, seats, drawnSeats, events }: GraphJson): GraphJson {
+  return {
+    round: Number(round),
+    receipts: Number(receipts),
+    waitedSeconds: Number(waitedSeconds),
+    seats: seats.slice(0, MAX_LISTED).map(({ id, connected, newestRound }) => ({
+      id: Number(id),
+      connected: connected === true,
+      newestRound: newestRound === null ? null : Number(newestRound),
+    })),
+    drawnSeats: drawnSeats.slice(0, MAX_LISTED).map(Number),
+    events: events.slice(0, MAX_LISTED).map((event) => ({
+      seat: Number(event.seat),
+      round: Number(event.round),
+      kind: Object.hasOwn(LEGEND, event.kind) ? event.kind : "plain",
+      items: Number(event.items),
+      parents: event.parents.slice(0, drawnSeats.length).map(Number),
+    })),
+  };
+}
+
 const WIDTH = 960;
 const LEFT = 84;
 const RIGHT = 24;

@@ -1,10 +1,9 @@
 import { useSignal } from "@preact/signals";
-import { useErrorBoundary } from "preact/hooks";
 import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useEvery } from "../parts.tsx";
 import { counted, figure, hostOf, when } from "../words.ts";
-import { Graph, type GraphJson, type SeatJson } from "./graph.tsx";
+import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
 
 const REFRESH_MILLIS = 1_000;
 const SAMPLES_AVERAGED = 10;
@@ -24,17 +23,11 @@ export function Network({ connection }: { connection: Connection }) {
     if (isPaused.value) return;
     const reading = await connection.read(queries.governance());
     const sample = await connection.client.nodes.run(async (link, signal) => {
-      const graph = await link.json<GraphJson>(`/v1/graph?first_seat=${firstSeat.value}`, signal);
+      const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, signal));
       return { node: link.address, graph, reading };
     }, connection.once);
     if (!isPaused.value)
       samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
-  });
-
-  // The graph is only a node's word, and may be nonsense that cannot be drawn. Then the next node is asked.
-  useErrorBoundary(() => {
-    samples.value = [];
-    connection.client.nodes.turnFrom(connection.client.nodes.current);
   });
 
   const [oldest, newest] = [samples.value[0], samples.value.at(-1)];

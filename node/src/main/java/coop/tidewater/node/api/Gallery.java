@@ -13,10 +13,11 @@ import java.util.function.Supplier;
 
 /**
  * What onlookers ask for: statements, the feed and the graph. Nothing is prepared for them, and no action or block
- * passes through here, so they cost nothing while there are none. While there are, they share one {@link Usher}.
+ * passes through here, so they cost nothing while there are none. While there are, an {@link Usher} rations them.
  */
 final class Gallery implements AutoCloseable {
-    private final Usher usher = new Usher();
+    private final Usher statements = new Usher(Limits.STATEMENTS);
+    private final Usher liveViews = new Usher(Limits.LIVE_VIEWS);
     private final Semaphore feeds = new Semaphore(Limits.MAX_FEEDS);
     private final Ledger ledger;
     private final Host host;
@@ -31,12 +32,12 @@ final class Gallery implements AutoCloseable {
     void statement(Channel channel, long account, Target target, Consumer<FullHttpResponse> reply) {
         long after = target.parameter("after", 0);
         long through = target.parameter("through", ledger.certified().header().position());
-        answer(channel, reply, () -> new Statement(ledger, account).page(after, through));
+        answer(statements, channel, reply, () -> new Statement(ledger, account).page(after, through));
     }
 
     void graph(Channel channel, Target target, Consumer<FullHttpResponse> reply) {
         long firstSeat = target.parameter("first_seat", 0);
-        answer(channel, reply, () -> Http.json(picture.from(firstSeat)));
+        answer(liveViews, channel, reply, () -> Http.json(picture.from(firstSeat)));
     }
 
     /** The connection is the feed's from now on, unless it is refused. */
@@ -48,11 +49,12 @@ final class Gallery implements AutoCloseable {
             refuse.accept(Http.problem(new Problem(Code.OVERLOADED, "it serves as many feeds as it may")));
         } else {
             channel.closeFuture().addListener(_ -> feeds.release());
-            new Feed(channel, ledger, host, usher, after, account).proceed();
+            new Feed(channel, ledger, host, liveViews, after, account).proceed();
         }
     }
 
-    private void answer(Channel channel, Consumer<FullHttpResponse> reply, Supplier<FullHttpResponse> work) {
+    private void answer(
+            Usher usher, Channel channel, Consumer<FullHttpResponse> reply, Supplier<FullHttpResponse> work) {
         boolean isQueued = usher.offer(channel, () -> {
             FullHttpResponse response = attempt(work);
             int bytes = response.content().readableBytes();
@@ -75,6 +77,7 @@ final class Gallery implements AutoCloseable {
 
     @Override
     public void close() {
-        usher.close();
+        statements.close();
+        liveViews.close();
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** How every seat is doing, and the newest events of as many seats as can be drawn. Only the usher calls it. */
+/** How every seat is doing, and the newest events of as many seats as can be drawn. Only one thread calls it. */
 final class GraphPicture {
     private final Host host;
     private final ApiMetrics metrics;

@@ -44,11 +44,12 @@ final class Limits {
 
     static final int EPOCHS_PER_ANSWER = 16;
 
-    /** Statements, feeds and pictures of the graph get this much between them, however many people ask. */
-    static final int ONLOOKER_PERCENT_OF_A_CORE = 25;
+    /** What all statements get between them, however many people ask. */
+    static final Usher.Ration STATEMENTS = new Usher.Ration(20, 512 << 10, 16);
 
-    static final int ONLOOKER_BYTES_PER_SECOND = 2 << 20;
-    static final int MAX_WAITING_ONLOOKERS = 64;
+    /** The same for feeds and pictures of the graph, kept apart so that long searches cannot starve them. */
+    static final Usher.Ration LIVE_VIEWS = new Usher.Ration(10, 2 << 20, 64);
+
     static final int MAX_FEEDS = 32;
 
     /** How much one feed sends before the next onlooker has a turn. */

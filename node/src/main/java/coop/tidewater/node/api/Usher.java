@@ -10,18 +10,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /**
- * The one thread that works for onlookers. It rests after each job, so that however many there are, they get a fixed
+ * A thread that works for onlookers. It rests after each job, so that however many there are, they get a fixed
  * share of a core and of the uplink.
  */
 final class Usher implements AutoCloseable {
+    record Ration(int percentOfACore, int bytesPerSecond, int maxWaiting) {}
+
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final ThreadPoolExecutor thread = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(Limits.MAX_WAITING_ONLOOKERS),
-            new DefaultThreadFactory("api-usher", true));
+    private final Ration ration;
+    private final ThreadPoolExecutor thread;
+
+    Usher(Ration ration) {
+        this.ration = ration;
+        this.thread = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(ration.maxWaiting()),
+                new DefaultThreadFactory("api-usher", true));
+    }
 
     /**
      * False if too many are waiting. The job is skipped if its onlooker has left by then.
@@ -43,9 +51,9 @@ final class Usher implements AutoCloseable {
 
     private void runAndRest(IntSupplier job) {
         long startNanos = System.nanoTime();
-        long sendingNanos = TimeUnit.SECONDS.toNanos(job.getAsInt()) / Limits.ONLOOKER_BYTES_PER_SECOND;
+        long sendingNanos = TimeUnit.SECONDS.toNanos(job.getAsInt()) / ration.bytesPerSecond();
         long workedNanos = System.nanoTime() - startNanos;
-        long turnNanos = Math.max(sendingNanos, workedNanos * 100 / Limits.ONLOOKER_PERCENT_OF_A_CORE);
+        long turnNanos = Math.max(sendingNanos, workedNanos * 100 / ration.percentOfACore());
         try {
             var _ = closed.await(turnNanos - workedNanos, TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
