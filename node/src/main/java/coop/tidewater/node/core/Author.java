@@ -38,6 +38,11 @@ final class Author {
     /** In round trips to the far end of a supermajority. A round that has lasted this long has had its stragglers. */
     private static final double AMPLE_ROUND_TRIPS = 1.8;
 
+    /** A round that lasts this long is waiting for the nodes that sit out. They then stay for a while. */
+    private static final int NEEDED_AFTER_MILLIS = 1_000;
+
+    private static final int NEEDED_FOR_MILLIS = 10_000;
+
     private static final int MAX_UNCERTIFIED_ROUNDS = 25;
 
     private final Context context;
@@ -61,6 +66,9 @@ final class Author {
     private long createdMillis = Long.MIN_VALUE / 2;
     private long lookMillis;
     private long busyUntilRound;
+    private long highestRound;
+    private long highestRoundMillis;
+    private long neededUntilMillis;
     private long witnessMillis;
     private boolean isRoundSlow;
     private int endorsed;
@@ -119,6 +127,9 @@ final class Author {
             publish.accept(unsynced);
             unsynced = null;
         }
+        if (sitsOut()) {
+            return now + pace.eventMillis();
+        }
         boolean isBusy = graph.decidedRound() < busyUntilRound || outbox.hasPayload() || !gate.isPassed();
         boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
         long dueMillis = Math.max(
@@ -132,6 +143,22 @@ final class Author {
         createIfOfUse(now >= dueMillis, isCurrent);
         lookMillis = now + (isEager || now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
         return lookMillis;
+    }
+
+    /**
+     * A witness that comes about a round late splits the vote, and makes everyone wait for a longer election. So a
+     * lagging node makes no events, and hands its actions on, for as long as the others manage without it.
+     */
+    boolean sitsOut() {
+        long now = context.nowMillis();
+        if (graph.highestRound() > highestRound) {
+            highestRound = graph.highestRound();
+            highestRoundMillis = now;
+        } else if (now - highestRoundMillis > NEEDED_AFTER_MILLIS
+                && outbox.uplink().isLagging()) {
+            neededUntilMillis = now + NEEDED_FOR_MILLIS;
+        }
+        return now >= neededUntilMillis && gate.isPassed() && outbox.uplink().isLagging();
     }
 
     private void createIfOfUse(boolean isDue, boolean isCurrent) {
@@ -167,7 +194,9 @@ final class Author {
         if (round > awaitedRound) {
             awaitedRound = round;
             long ampleMillis = (long) (AMPLE_ROUND_TRIPS * context.peers().supermajorityRoundTripMillis());
-            awaitedUntilMillis = Math.min(context.nowMillis() + pace.stragglerMillis(), witnessMillis + ampleMillis);
+            awaitedUntilMillis = Math.min(
+                    context.nowMillis() + pace.stragglerMillis(),
+                    isRoundSlow ? Long.MAX_VALUE : witnessMillis + ampleMillis);
         }
         for (int creator = 0; creator < roster.size() && context.nowMillis() < awaitedUntilMillis; creator++) {
             Event tip = tips.of(creator);

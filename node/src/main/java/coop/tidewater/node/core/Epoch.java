@@ -122,7 +122,10 @@ final class Epoch implements Intake.Listener {
 
     /** Whether this node's events are going out and keeping up with the network. */
     boolean isAuthoring() {
-        return gate.isPassed() && signedRound() >= Math.max(0, chain.certifiedRound());
+        return author != null
+                && !author.sitsOut()
+                && gate.isPassed()
+                && signedRound() >= Math.max(0, chain.certifiedRound());
     }
 
     private long signedRound() {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Gossip {
     private static final int STATUS_MILLIS = 100;
 
+    /** A prime above any roster's size: every peer gets its turn, and neighbours in the list are far apart in time. */
+    private static final int STATUS_STRIDE = 7_919;
+
     /** All peers together may pull this much of the link, so 99 liars can take a third of it at most. */
     private static final double SERVED_SHARE = 0.9;
 
@@ -137,7 +140,7 @@ final class Gossip {
         if (context.nowMillis() >= statusMillis) {
             statusMillis = context.nowMillis() + STATUS_MILLIS;
             if (!seated.isEmpty()) {
-                statusTurn = (statusTurn + 1) % seated.size();
+                statusTurn = (statusTurn + STATUS_STRIDE) % seated.size();
                 sendStatus(seated.get(statusTurn).id);
             }
         }

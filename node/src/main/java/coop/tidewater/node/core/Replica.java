@@ -103,10 +103,7 @@ public final class Replica {
             }
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
-            case Message.Echo echo -> {
-                context.peers().sawRoundTrip(peer, context.nowMillis() - echo.sentMillis());
-                outbox.uplink().sawEcho(echo.sentMillis());
-            }
+            case Message.Echo echo -> outbox.uplink().sawEcho(peer, context.nowMillis() - echo.sentMillis());
 
             case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
             case Message.Declined declined -> outbox.declined(peer, declined.number());

@@ -17,9 +17,16 @@ final class Uplink {
 
     /**
      * If the network cannot move without this node its events are never late, only slow. Then the sign is that the last
-     * few statuses, each to another peer, are all unanswered after this long.
+     * few statuses, each to another peer, have all had to queue.
      */
-    private static final int CLOGGED_MILLIS = 500;
+    private static final int CLOGGED_MILLIS = 450;
+
+    private static final int MAX_QUEUE_MILLIS = 100;
+
+    /** A node lags when no round trip, to any peer, has been shorter than the first of these during the second. */
+    private static final int LAGGING_ROUND_TRIP_MILLIS = 300;
+
+    private static final int LAGGING_MILLIS = 800;
 
     private static final double GAIN_WHEN_ON_TIME = 0.02;
     private static final double MIN_HEALTH = 0.02;
@@ -45,7 +52,8 @@ final class Uplink {
     private long linkBytesPerSecond;
     private int eventMillis;
     private double health = 1;
-    private long echoedMillis;
+    private long unqueuedMillis;
+    private long promptMillis;
 
     Uplink(Context context) {
         this.context = context;
@@ -60,13 +68,23 @@ final class Uplink {
         return eventMillis;
     }
 
-    /** A status that was sent at this time has been answered, so all that was queued before it has left. */
-    void sawEcho(long sentMillis) {
-        echoedMillis = Math.max(echoedMillis, Math.min(sentMillis, context.nowMillis()));
+    void sawEcho(int peer, long roundTripMillis) {
+        if (roundTripMillis < context.peers().get(peer).roundTripMillis + MAX_QUEUE_MILLIS) {
+            unqueuedMillis = context.nowMillis();
+        }
+        if (roundTripMillis < LAGGING_ROUND_TRIP_MILLIS) {
+            promptMillis = context.nowMillis();
+        }
+        context.peers().sawRoundTrip(peer, roundTripMillis);
+    }
+
+    /** Whether this node is far from everyone, as it is behind a slow or a clogged link. */
+    boolean isLagging() {
+        return context.nowMillis() - promptMillis > LAGGING_MILLIS;
     }
 
     void sawOwnEvents(boolean areLate) {
-        boolean isClogged = context.nowMillis() - echoedMillis > CLOGGED_MILLIS;
+        boolean isClogged = context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
         health = Math.clamp(areLate || isClogged ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
     }
 
