@@ -22,8 +22,11 @@ final class Author {
 
     /**
      * A round takes two steps: endorsing a supermajority, and seeing that a supermajority has. With no node to spare
-     * each step waits for the slowest, so after a round longer than this many events, steps go out without waiting.
+     * (or one in this many seats) each step waits for the slowest, so steps then go out without waiting for their time.
      */
+    private static final int SEATS_PER_SPARE = 30;
+
+    /** A round longer than this many events has been held up by losses, and is likely to have stragglers. */
     private static final double SLOW_ROUND_EVENTS = 2.75;
 
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
@@ -70,7 +73,7 @@ final class Author {
     private long highestRoundMillis;
     private long neededUntilMillis;
     private long witnessMillis;
-    private boolean isRoundSlow;
+    private boolean hasNoneToSpare;
     private int endorsed;
     private long awaitedRound;
     private long awaitedUntilMillis;
@@ -135,7 +138,7 @@ final class Author {
         long dueMillis = Math.max(
                 lookMillis,
                 createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eventMillis() : pace.heartbeatMillis()));
-        boolean isEager = isBusy && !isCrawling && isRoundSlow;
+        boolean isEager = isBusy && !isCrawling && hasNoneToSpare;
         long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
         if (now < earliestMillis) {
             return earliestMillis;
@@ -177,7 +180,8 @@ final class Author {
         if (isSound && isValid && isOfUse && (isDue || isStep) && gate.admits(draft.round())) {
             endorsed = draft.endorsed();
             if (advances) {
-                isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
+                hasNoneToSpare =
+                        tips.countFrom(draft.round() - 2) <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
                 witnessMillis = context.nowMillis();
             }
             boolean mayCarry =
@@ -193,6 +197,7 @@ final class Author {
     private boolean awaitsStragglers(long round) {
         if (round > awaitedRound) {
             awaitedRound = round;
+            boolean isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
             long ampleMillis = (long) (AMPLE_ROUND_TRIPS * context.peers().supermajorityRoundTripMillis());
             awaitedUntilMillis = Math.min(
                     context.nowMillis() + pace.stragglerMillis(),

@@ -32,6 +32,13 @@ final class Tips {
         return tip == null ? -1 : tip.ref().packedSlot();
     }
 
+    /** How many creators have reached this round. */
+    long countFrom(long round) {
+        return Arrays.stream(newest)
+                .filter(tip -> tip != null && tip.round() >= round)
+                .count();
+    }
+
     long[] slots() {
         return Arrays.stream(newest)
                 .filter(Objects::nonNull)
