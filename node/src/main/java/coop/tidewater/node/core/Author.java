@@ -26,9 +26,6 @@ final class Author {
      */
     private static final int SEATS_PER_SPARE = 30;
 
-    /** A round longer than this many events has been held up by losses, and is likely to have stragglers. */
-    private static final double SLOW_ROUND_EVENTS = 2.75;
-
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
     private static final int BUSY_ROUNDS = 4;
 
@@ -41,7 +38,7 @@ final class Author {
     /** In round trips to the far end of a supermajority. A round that has lasted this long has had its stragglers. */
     private static final double AMPLE_ROUND_TRIPS = 1.8;
 
-    /** A round that lasts this long is waiting for the nodes that sit out. They then stay for a while. */
+    /** A round that too few have reached by then, or that lasts twice as long, needs those who sit out. They then stay for a while. */
     private static final int NEEDED_AFTER_MILLIS = 1_000;
 
     private static final int NEEDED_FOR_MILLIS = 10_000;
@@ -157,11 +154,15 @@ final class Author {
         if (graph.highestRound() > highestRound) {
             highestRound = graph.highestRound();
             highestRoundMillis = now;
-        } else if (now - highestRoundMillis > NEEDED_AFTER_MILLIS
-                && outbox.uplink().isLagging()) {
+        } else if (outbox.uplink().isLagging() && isRoundStuck(now - highestRoundMillis)) {
             neededUntilMillis = now + NEEDED_FOR_MILLIS;
         }
         return now >= neededUntilMillis && gate.isPassed() && outbox.uplink().isLagging();
+    }
+
+    private boolean isRoundStuck(long ageMillis) {
+        return ageMillis > 2 * NEEDED_AFTER_MILLIS
+                || (ageMillis > NEEDED_AFTER_MILLIS && tips.countFrom(highestRound) < roster.supermajority());
     }
 
     private void createIfOfUse(boolean isDue, boolean isCurrent) {
@@ -197,11 +198,9 @@ final class Author {
     private boolean awaitsStragglers(long round) {
         if (round > awaitedRound) {
             awaitedRound = round;
-            boolean isRoundSlow = context.nowMillis() - witnessMillis > SLOW_ROUND_EVENTS * pace.eventMillis();
+
             long ampleMillis = (long) (AMPLE_ROUND_TRIPS * context.peers().supermajorityRoundTripMillis());
-            awaitedUntilMillis = Math.min(
-                    context.nowMillis() + pace.stragglerMillis(),
-                    isRoundSlow ? Long.MAX_VALUE : witnessMillis + ampleMillis);
+            awaitedUntilMillis = Math.min(context.nowMillis() + pace.stragglerMillis(), witnessMillis + ampleMillis);
         }
         for (int creator = 0; creator < roster.size() && context.nowMillis() < awaitedUntilMillis; creator++) {
             Event tip = tips.of(creator);

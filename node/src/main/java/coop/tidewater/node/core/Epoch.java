@@ -22,6 +22,11 @@ final class Epoch implements Intake.Listener {
     /** A peer whose newest event is no more than this many rounds old is keeping up. */
     private static final int LIVELY_ROUNDS = 1;
 
+    /** With no certificate for this long, the network may be waiting for this node. */
+    private static final int NEEDED_AFTER_MILLIS = 4_000;
+
+    private static final int HEAVY_BLOCK_ACTIONS = 2_000;
+
     /** Finders of a fork take turns at this interval, so that the proof is not ordered once for each of them. */
     private static final int ACCUSATION_TURN_MILLIS = 100;
 
@@ -214,7 +219,19 @@ final class Epoch implements Intake.Listener {
         }
         long round = Math.max(graph.highestRound(), chain.certifiedRound());
         next = Math.min(next, outbox.tick(round, chain.certifiedRound(), isAuthoring(), this::isLively));
-        return Math.min(next, Math.min(intake.tick(), gossip.tick()));
+        return Math.min(next, Math.min(intake.tick(isCurrent ? pullFromRound() : Long.MAX_VALUE), gossip.tick()));
+    }
+
+    /**
+     * Pulling a long absence's events at the peak would take more of the peers' links than they have. While they manage
+     * without this node, it only keeps what it hears, and waits for the floor to pass the rest.
+     */
+    private long pullFromRound() {
+        boolean isFarBehind = graph.highestRound() < chain.certifiedRound() - context.depth() / 3;
+        boolean isNeeded = context.nowMillis() - chain.certifiedMillis() > NEEDED_AFTER_MILLIS;
+        return isFarBehind && !isNeeded && chain.certified().actionCount() >= HEAVY_BLOCK_ACTIONS
+                ? chain.certifiedRound() - 1
+                : 0;
     }
 
     private void raiseFloor() {

@@ -283,7 +283,7 @@ final class Intake {
         admitReady();
     }
 
-    long tick() {
+    long tick(long pullFromRound) {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
@@ -292,6 +292,6 @@ final class Intake {
                             && !repair.isWanted(orphan.sketch.ref()))
                     .forEach(orphans::remove);
         }
-        return repair.tick();
+        return repair.tick(pullFromRound);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Orphans {
     private static final long ALL_PEERS_BYTES = 256 << 20;
-    private static final long MIN_PEER_BYTES = 4 << 20;
+    private static final long MIN_PEER_BYTES = 6 << 20;
 
     private final Map<Long, List<Orphan>> bySlot = new LinkedHashMap<>();
     private final Map<Integer, Long> bytesByBringer = new HashMap<>();

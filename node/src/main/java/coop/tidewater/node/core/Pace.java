@@ -24,7 +24,10 @@ public record Pace(
     private static final int MIN_EVENT_MILLIS = 25;
     private static final int MIN_HEARTBEAT_MILLIS = 500;
     private static final int STRAGGLER_MILLIS = 80;
-    private static final int PULL_DELAY_MILLIS = 30;
+    private static final int PULL_DELAY_MILLIS = 20;
+
+    /** A round is two events at least. Once that makes it this long, waiting for stragglers costs more than it saves. */
+    private static final int AMPLE_ROUND_MILLIS = 210;
 
     /** Every event costs every node a message and a signature check, so 300 nodes take 107 ms where four take 25. */
     public static Pace standard(int rosterSize, long uplinkBytesPerSecond, boolean sharesChecking) {
@@ -33,7 +36,7 @@ public record Pace(
                 rosterSize,
                 eventMillis,
                 Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis),
-                Math.min(STRAGGLER_MILLIS, 2 * eventMillis),
+                Math.clamp(AMPLE_ROUND_MILLIS - 2L * eventMillis, 0, Math.min(STRAGGLER_MILLIS, 2 * eventMillis)),
                 PULL_DELAY_MILLIS,
                 uplinkBytesPerSecond,
                 sharesChecking);

@@ -134,14 +134,21 @@ final class Repair {
         }
     }
 
-    /** Sends the pulls that are due, and returns when the next may be. */
-    long tick() {
+    /**
+     * Sends the pulls that are due, and returns when the next may be.
+     *
+     * @param fromRound if above 0, only events from this round on that have not arrived at all are pulled
+     */
+    long tick(long fromRound) {
         long now = context.nowMillis();
         var pulls = new TreeMap<Integer, List<Want>>();
         while (!schedule.isEmpty() && (!schedule.peek().isOpen || schedule.peek().dueMillis <= now)) {
             Gap gap = schedule.remove();
             if (gap.isOpen && isStillWanted(gap)) {
-                gap.dueMillis = now + pull(gap, pulls);
+                boolean canWait = fromRound > 0
+                        && (gap.want.round() < fromRound
+                                || !orphans.at(gap.want.packedSlot()).isEmpty());
+                gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : pull(gap, pulls));
                 schedule.add(gap);
             } else if (gap.isOpen) {
                 gaps.remove(gap.want);

@@ -38,7 +38,7 @@ final class Uplink {
     private static final double PARCEL_SHARE = 0.25;
 
     /** Gossip and the peers that are catching up get this much of the link between them. */
-    private static final double SHARE_WITH_CATCH_UP = 0.5;
+    private static final double SHARE_WITH_CATCH_UP = 0.55;
 
     private static final double MIN_CATCH_UP_SHARE = 0.1;
 
@@ -48,6 +48,7 @@ final class Uplink {
     private final Context context;
     private final Allowance payloadBytes = new Allowance();
     private final Allowance parcelBytes = new Allowance();
+    private final Rate ownBytes = new Rate();
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
     private int eventMillis;
@@ -101,6 +102,7 @@ final class Uplink {
 
     void spend(long bytes) {
         payloadBytes.spend(bytes);
+        ownBytes.add(context.nowMillis(), bytes);
     }
 
     boolean hasRoomForParcel() {
@@ -114,7 +116,9 @@ final class Uplink {
 
     /** What is left for peers that are catching up. They can ask another node, and gossip cannot. */
     double spareBytesPerSecond() {
-        return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - meanShare())
+        return Math.max(
+                        MIN_CATCH_UP_SHARE,
+                        SHARE_WITH_CATCH_UP - ownBytes.perSecond(context.nowMillis()) / bytesPerPeerPerSecond())
                 * Math.max(health, MIN_CATCH_UP_SHARE)
                 * linkBytesPerSecond;
     }
