@@ -52,6 +52,7 @@ final class Link extends ByteToMessageDecoder {
     private final AtomicInteger unhandledBytes = new AtomicInteger();
     private @Nullable PublicKey key;
     private int peer = -1;
+    private boolean isGuide;
     private int unansweredRequests;
     private @Nullable Throwable failure;
 
@@ -132,10 +133,8 @@ final class Link extends ByteToMessageDecoder {
 
     private void receive(byte[] frame) {
         try {
-            if (peer < 0) {
-                Hello.check(new Decoder(frame), network);
-                peer = mesh.identify(this);
-                mesh.opened(this);
+            if (peer < 0 && !isGuide) {
+                greet(frame);
             } else if (frame.length > 0) {
                 deliver(Decoder.whole(frame, in -> Message.decode(in, network)), frame.length + MESSAGE_OVERHEAD_BYTES);
             }
@@ -146,12 +145,25 @@ final class Link extends ByteToMessageDecoder {
         }
     }
 
+    private void greet(byte[] hello) throws ProtocolException {
+        Hello.check(new Decoder(hello), network);
+        isGuide = mesh.takesAsGuide(this);
+        if (!isGuide) {
+            peer = mesh.identify(this);
+            mesh.opened(this);
+        }
+    }
+
     private void reject(MalformedException problem) {
         traffic.malformedMessages.increment();
         close(new ProtocolException("it sent a malformed message: " + problem.getMessage()));
     }
 
     private void deliver(Message message, int weightBytes) {
+        if (isGuide) {
+            mesh.heardFromGuide(this, message);
+            return;
+        }
         traffic.receivedMessages.increment();
         if (message instanceof Sketch sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.

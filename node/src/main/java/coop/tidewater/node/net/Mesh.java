@@ -102,6 +102,7 @@ public final class Mesh implements AutoCloseable {
     private final ExecutorService handshakes = occasionalThread("handshakes");
     private final ExecutorService nameLookups = occasionalThread("name-lookups");
     private final Dialer dialer;
+    private final Bearings bearings;
 
     private final Queue<Posting> postings = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Link> links = new HashMap<>();
@@ -116,7 +117,8 @@ public final class Mesh implements AutoCloseable {
         this.network = network;
         this.roster = roster;
         this.listener = listener;
-        this.tls = new PinnedTls(key, theirs -> idsByKey.containsKey(theirs));
+        this.bearings = new Bearings(this, network, loop, handshakes);
+        this.tls = new PinnedTls(key, theirs -> idsByKey.containsKey(theirs) || bearings.isLost());
         Bootstrap calls = new Bootstrap()
                 .group(loop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -194,8 +196,17 @@ public final class Mesh implements AutoCloseable {
         written.forEach(Link::flush);
     }
 
-    private void adopt(Roster next) {
+    Roster roster() {
+        return roster;
+    }
+
+    /** A guide may have taken the links past the rosters that the replica is still working through. */
+    void adopt(Roster next) {
+        if (next.epoch() < roster.epoch()) {
+            return;
+        }
         roster = next;
+        bearings.countPeers(links.size());
         idsByKey = next.seats().stream()
                 .filter(seat -> seat.id() != config.id())
                 .collect(toUnmodifiableMap(Seat::nodeKey, Seat::id, (first, _) -> first));
@@ -247,6 +258,14 @@ public final class Mesh implements AutoCloseable {
         }
     }
 
+    boolean takesAsGuide(Link link) {
+        return link.key() != null && !idsByKey.containsKey(link.key()) && bearings.consults(link);
+    }
+
+    void heardFromGuide(Link guide, Message message) {
+        bearings.heard(guide, message);
+    }
+
     /** The roster is asked again, because it may have changed since the handshake, and a resumed session has none. */
     int identify(Link link) throws ProtocolException {
         Integer peer = link.key() == null ? null : idsByKey.get(link.key());
@@ -264,6 +283,7 @@ public final class Mesh implements AutoCloseable {
             old.close(new IOException("it made a new link"));
             listener.disconnected(link.peer());
         }
+        bearings.countPeers(links.size());
         traffic.linksOpened.increment();
         dialer.succeeded(link.peer());
         LOG.log(INFO, "linked to node " + link.peer());
@@ -277,6 +297,7 @@ public final class Mesh implements AutoCloseable {
         }
         if (links.remove(link.peer(), link)) {
             LOG.log(INFO, "lost the link to node " + link.peer() + ": " + failure.getMessage());
+            bearings.countPeers(links.size());
             listener.disconnected(link.peer());
             dialer.consider(link.peer());
         }

@@ -8,8 +8,13 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.io.IOException;
@@ -18,6 +23,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +81,46 @@ class MeshTest {
         one.mesh.follow(new Roster(1, both.seats()));
         assertThat(one.next()).isEqualTo("linked 0");
         assertThat(zero.next()).isEqualTo("linked 1");
+    }
+
+    @Test
+    void aNodeThatKnowsNoPeersKeyLearnsTheRosterFromAStrangerButOnlyIfItIsCertified() throws Exception {
+        var formerOne = new Peer(1);
+        var founding = new Roster(0, List.of(zero.seat, formerOne.seat));
+        var present = new Roster(1, both.seats());
+        zero.start(founding);
+        one.start(present);
+
+        answerAsGuide(changeTo(present, zero, one));
+        answerAsGuide(changeTo(present, zero, formerOne));
+
+        assertThat(zero.next()).isEqualTo("linked 1");
+    }
+
+    /** It is asked from epoch 0 each time, so an earlier answer was not believed. */
+    private void answerAsGuide(EpochChange change) throws InterruptedException {
+        Object heard = one.next();
+        while (heard instanceof String) {
+            heard = one.next();
+        }
+        assertThat(heard).isEqualTo(new Message.AskEpochs(0));
+        assertThat(zero.heard).isEmpty();
+        one.send(0, new Message.Echo(1));
+        one.send(0, new Message.Epochs(List.of(change)));
+    }
+
+    private static EpochChange changeTo(Roster next, Peer... signers) {
+        Hash none = Hash.ZERO;
+        var header = new BlockHeader(1, 0, 0, 0, 0, 0, none, none, none, none, none, Optional.of(next.hash()));
+        var all = new BitSet();
+        all.set(0, signers.length);
+        var shares = Stream.of(signers)
+                .map(peer -> peer.keys.blockKey().sign(header.hash(NETWORK)))
+                .toList();
+        return new EpochChange(
+                new CertifiedHeader(
+                        header, new Certificate(all, Bls.aggregate(shares).orElseThrow())),
+                next);
     }
 
     @Test

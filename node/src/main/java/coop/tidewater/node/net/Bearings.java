@@ -1,0 +1,111 @@
+package coop.tidewater.node.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coop.tidewater.node.core.Message;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import io.netty.channel.EventLoop;
+import java.net.ProtocolException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+
+/**
+ * Finds the present roster for a node whose own is so old that it knows none of its peers' keys, as after losing its
+ * disk. Once it has lacked peers for a while, it lets a few strangers be guides: they are asked for the changes of
+ * roster, and nothing else that they say is heard. Each change is certified by the roster before, so a guide need not
+ * be trusted. All but {@link #isLost} runs on the mesh's thread.
+ */
+final class Bearings {
+    private static final int LOST_AFTER_MILLIS = 5_000;
+    private static final int ANSWER_MILLIS = 5_000;
+    private static final int MAX_GUIDES = 4;
+
+    private final Mesh mesh;
+    private final Hash network;
+    private final EventLoop loop;
+    private final Executor checks;
+    private final Map<Link, Future<?>> deadlines = new HashMap<>();
+    private volatile boolean hasEnoughPeers;
+    private volatile long hadEnoughPeersNanos = System.nanoTime();
+
+    Bearings(Mesh mesh, Hash network, EventLoop loop, Executor checks) {
+        this.mesh = mesh;
+        this.network = network;
+        this.loop = loop;
+        this.checks = checks;
+    }
+
+    void countPeers(int peers) {
+        if (hasEnoughPeers) {
+            hadEnoughPeersNanos = System.nanoTime();
+        }
+        hasEnoughPeers = peers + 1 >= mesh.roster().supermajority();
+    }
+
+    boolean isLost() {
+        return !hasEnoughPeers && System.nanoTime() - hadEnoughPeersNanos >= MILLISECONDS.toNanos(LOST_AFTER_MILLIS);
+    }
+
+    /** Whether this stranger is taken as a guide. */
+    boolean consults(Link stranger) {
+        if (!isLost() || deadlines.size() >= MAX_GUIDES) {
+            return false;
+        }
+        ask(stranger);
+        return true;
+    }
+
+    private void ask(Link guide) {
+        deadlines.put(guide, loop.schedule(() -> dismiss(guide), ANSWER_MILLIS, MILLISECONDS));
+        // Not counted as a request, which would allow a stranger a very large frame.
+        guide.write(Link.frame(new Message.AskEpochs(mesh.roster().epoch())::encode), false);
+        guide.flush();
+    }
+
+    /** A guide keeps its place while its answer is checked, and its deadline is spent, so it can cause one check at a time. */
+    void heard(Link guide, Message message) {
+        Future<?> deadline = deadlines.get(guide);
+        if (message instanceof Message.Epochs(List<EpochChange> changes)
+                && deadline != null
+                && deadline.cancel(false)) {
+            Roster known = mesh.roster();
+            checks.execute(() -> {
+                Roster newest = newestAfter(known, changes);
+                mesh.execute(() -> learn(guide, newest));
+            });
+        }
+    }
+
+    private Roster newestAfter(Roster known, List<EpochChange> changes) {
+        Roster newest = known;
+        for (EpochChange change : changes) {
+            if (change.next().epoch() > newest.epoch()) {
+                if (!change.follows(network, newest)) {
+                    break;
+                }
+                newest = change.next();
+            }
+        }
+        return newest;
+    }
+
+    private void learn(Link guide, Roster newest) {
+        if (newest.epoch() > mesh.roster().epoch()) {
+            mesh.adopt(newest);
+            ask(guide);
+        } else {
+            dismiss(guide);
+        }
+    }
+
+    /** If its key has turned out to be seated, the next call will make a proper link. */
+    private void dismiss(Link guide) {
+        deadlines.remove(guide);
+        guide.close(new ProtocolException("its key " + guide.key() + " was not in the roster"));
+    }
+}
