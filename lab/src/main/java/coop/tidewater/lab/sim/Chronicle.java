@@ -46,7 +46,7 @@ final class Chronicle {
         }
     }
 
-    /** When a node that was down first answered reads and took actions again, and what it had received by then. */
+    /** When a node that was down first served again within a block of the others, and what it had received by then. */
     record Comeback(long micros, long bytesIn) {}
 
     private final World world;
@@ -111,12 +111,16 @@ final class Chronicle {
         for (Machine machine : world.honestMachines()) {
             if (!comebacks.containsKey(machine.id())
                     && world.plan().isUnderFault(machine.id(), world.plan().healedMicros() - 1)
-                    && machine.progress().filter(Progress::isCurrent).isPresent()) {
+                    && machine.progress().filter(Chronicle::isAbreast).isPresent()) {
                 comebacks.put(
                         machine.id(),
                         new Comeback(nowMicros, machine.port().downlink().bytes()));
             }
         }
+    }
+
+    private static boolean isAbreast(Progress node) {
+        return node.isCurrent() && node.certifiedHeight() >= node.networkHeight() - 1;
     }
 
     Collection<Comeback> comebacks() {

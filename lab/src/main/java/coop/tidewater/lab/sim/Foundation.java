@@ -8,7 +8,6 @@ import coop.tidewater.lab.sim.store.StandInHistory;
 import coop.tidewater.lab.sim.store.StandInLogbook;
 import coop.tidewater.lab.sim.store.Upkeep;
 import coop.tidewater.lab.workload.Population;
-import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.core.ReplayLimit;
@@ -39,10 +38,6 @@ record Foundation(
     /** Over two pages. The members wrote them in turn. */
     static final int OLD_POSTS = 600;
 
-    /** A scenario's outage is short, and stands for a long one. */
-    private static final ReplayLimit SCENARIO_LIMIT = new ReplayLimit(
-            Cadence.STANDARD.actionsPerCheckpoint(), ReplayLimit.STANDARD.blocks(), ReplayLimit.STANDARD.stuckMillis());
-
     static final long FOUNDED_MILLIS = 1_800_000_000_000L;
     private static final String NAME = "simulated";
 
@@ -59,7 +54,11 @@ record Foundation(
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, Genesis.Discipline.STANDARD, Hash.ZERO);
         var history = new StandInHistory(genesis, CheapNotary::verifies);
         return new Foundation(
-                genesis, SCENARIO_LIMIT, _ -> history.newBooks(), _ -> history.newBooks(), _ -> new StandInLogbook());
+                genesis,
+                ReplayLimit.STANDARD,
+                _ -> history.newBooks(),
+                _ -> history.newBooks(),
+                _ -> new StandInLogbook());
     }
 
     private static Foundation real(Population population, Roster roster, Upkeep upkeep) {

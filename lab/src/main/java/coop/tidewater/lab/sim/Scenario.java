@@ -31,7 +31,7 @@ enum Scenario {
     HOT_NODE,
     /** The busiest node's uplink is a fifth of what it was told, while a third of its peers are down. */
     WEAK_UPLINK,
-    /** A tenth of the nodes, down from the start, come back together a sixth into the peak, and take a snapshot. */
+    /** A tenth of the nodes, down from the start, come back together a sixth into the peak, and fetch what 20 minutes of it change. */
     RETURN,
     /** The network is split in half for ten minutes, under normal load. */
     STALL;
@@ -114,7 +114,9 @@ enum Scenario {
         return switch (this) {
             case PEAK -> List.of();
             case THIRD_DOWN -> List.of(new Trouble.Crash(third, false));
-            case RETURN -> List.of(new Trouble.Crash(shuffled.subList(0, Math.max(1, nodes / 10)), false));
+            case RETURN ->
+                List.of(new Trouble.LostDisk(
+                        shuffled.subList(0, Math.max(1, nodes / 10)), Trouble.LostDisk.Loss.WRONG_RECORD));
             case SLOW_THIRD -> List.of(new Trouble.PoorLink(third, Conditions.TARGET.withDelay(Micros.ofMillis(400))));
             case LOSSY -> List.of(new Trouble.PoorNetwork(Conditions.TARGET.withLoss(0.01)));
             case HOT_NODE -> List.of(new Trouble.Crash(thirdOfPeers, false));

@@ -9,33 +9,50 @@ import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
 import coop.tidewater.protocol.event.EventRef;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that come back without their own disk. lab/mutants shows that the named cases fail without their defences. */
 class ComingBackTest {
-    private static final int NODES = 7;
     private static final int RETURNER = 6;
+    private static final List<Integer> ONLY_RETURNER = List.of(RETURNER);
     private static final int LIVES = 4;
-    private static final double LIFE_SECONDS = 5;
+    private static final double LIFE_SECONDS = 11;
 
-    private record Heard(long millis, Sketch sketch) {}
-
-    /** Each of the returner's events, with the time at which it was made. */
-    private final Map<EventRef, Heard> heard = new LinkedHashMap<>();
+    private final Script script = new Script(7);
+    /** The returner's events, as node 0 gets them. */
+    private final Map<EventRef, Sketch> heard = new LinkedHashMap<>();
 
     private int eventsSentBack;
 
     /**
      * The node may have endorsed one fork in its last round, and cannot know. An event endorses in its own round and the
-     * one before, so whatever forks a liar has made, it is safe exactly if its next event is two rounds later.
+     * one before, so whatever forks a liar has made, it is safe exactly if its next event is two rounds later. The
+     * network cannot move for a while, so that the node is back in the round that it left.
      */
     @Test
     void case2ANodeThatLostItsDiskNeverEndorsesAgainInARoundThatItMayHaveEndorsedIn() {
-        Result result = losingItsDisk(Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE, false);
+        for (int life = 1; life < LIVES; life++) {
+            double end = life * LIFE_SECONDS;
+            script.during(end - 1, end + 7, new Trouble.Pause(List.of(1, 2)))
+                    .during(
+                            end,
+                            end + 0.01,
+                            new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE));
+        }
+        Result result = runWatchedBy(_ -> new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                note(message);
+                replica.pass(peer, message);
+            }
+        });
 
         assertThat(result.violations()).isEmpty();
         for (int life = 1; life < LIVES; life++) {
@@ -44,50 +61,56 @@ class ComingBackTest {
         }
     }
 
+    /** Only a liar gets the node's last events before it loses them. It hands them back once the node is signing again. */
     @Test
     void case10AnOlderEventOfItsOwnThatComesBackIsNotTakenForItsNewest() {
-        Result result = losingItsDisk(Trouble.LostDisk.Loss.OLD_COPY, true);
-
-        assertThat(result.violations()).isEmpty();
-        assertThat(eventsSentBack).isGreaterThan(1_000);
-        assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
-        assertThat(roundsOfLife(LIVES - 1)).isNotEmpty();
-    }
-
-    private Result losingItsDisk(Trouble.LostDisk.Loss loss, boolean sendsEventsBack) {
-        var script = new Script(NODES)
-                .during(
-                        0.1,
-                        LIVES * LIFE_SECONDS,
-                        new Trouble.Lie(List.of(0), insider -> watcher(insider, sendsEventsBack)));
-        for (int life = 1; life < LIVES; life++) {
-            double end = life * LIFE_SECONDS;
-            script.during(end - 1, end - 0.9, new Trouble.Backup(List.of(RETURNER)))
-                    .during(end, end + 0.01, new Trouble.LostDisk(List.of(RETURNER), loss));
-        }
-        return script.run((int) (LIVES * LIFE_SECONDS));
-    }
-
-    private Middleman watcher(Insider insider, boolean sendsEventsBack) {
-        return new Middleman() {
+        double end = LIFE_SECONDS;
+        script.during(end - 2, end - 1.9, new Trouble.Backup(ONLY_RETURNER))
+                .during(end - 0.3, end + 0.1, new Trouble.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
+                .during(end, end + 0.2, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.OLD_COPY));
+        var withheld = new ArrayList<Sketch>();
+        Result result = runWatchedBy(insider -> new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (message instanceof Sketch sketch && sketch.ref().creator() == RETURNER) {
-                    heard.putIfAbsent(
-                            sketch.ref(), new Heard(sketch.signed().header().timeMillis(), sketch));
-                } else if (sendsEventsBack && peer == RETURNER && message instanceof Message.Status) {
-                    // The newest first, so that the last to arrive is the oldest.
-                    List.copyOf(heard.values()).reversed().forEach(old -> insider.send(RETURNER, old.sketch));
-                    eventsSentBack += heard.size();
+                Optional<Sketch> event = note(message);
+                double seconds = event.map(ComingBackTest::secondsOf).orElse(0.0);
+                if (seconds > end - 0.3 && seconds < end) {
+                    withheld.add(event.orElseThrow());
+                    return;
+                }
+                if (seconds > end + 4 && !withheld.isEmpty()) {
+                    insider.send(RETURNER, withheld.removeFirst());
+                    eventsSentBack++;
                 }
                 replica.pass(peer, message);
             }
-        };
+        });
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(eventsSentBack).isPositive();
+        assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+    }
+
+    private Result runWatchedBy(Function<Insider, Middleman> watcher) {
+        return script.during(0.1, LIVES * LIFE_SECONDS, new Trouble.Lie(List.of(0), watcher))
+                .run((int) (LIVES * LIFE_SECONDS));
+    }
+
+    private Optional<Sketch> note(Message message) {
+        if (message instanceof Sketch sketch && sketch.ref().creator() == RETURNER) {
+            heard.putIfAbsent(sketch.ref(), sketch);
+            return Optional.of(sketch);
+        }
+        return Optional.empty();
+    }
+
+    private static double secondsOf(Sketch event) {
+        return (event.signed().header().timeMillis() - Foundation.FOUNDED_MILLIS) / 1000.0;
     }
 
     private LongStream roundsOfLife(int life) {
         return heard.values().stream()
-                .filter(event -> (int) ((event.millis - Foundation.FOUNDED_MILLIS) / 1000.0 / LIFE_SECONDS) == life)
-                .mapToLong(event -> event.sketch.ref().round());
+                .filter(event -> (int) (secondsOf(event) / LIFE_SECONDS) == life)
+                .mapToLong(event -> event.ref().round());
     }
 }

@@ -175,10 +175,13 @@ final class Author {
         // Without its self-parent an event could endorse differently, unless their rounds are two apart.
         boolean isSound = selfParent != null || newest == null || draft.round() >= round() + 2;
         boolean isValid = index <= Limits.maxIndex(roster.size()) && draft.round() >= graph.floor();
+        // A graph also stands still while its node is catching up, which must not be taken for the network's
+        // standstill.
+        boolean mayBegin = isCurrent || gate.isPassed();
         // A stall must stop the graph, but no event that would help the round may be held back.
         boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
         boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
-        if (isSound && isValid && isOfUse && (isDue || isStep) && gate.admits(draft.round())) {
+        if (isSound && isValid && isOfUse && (isDue || isStep) && mayBegin && gate.admits(draft.round())) {
             endorsed = draft.endorsed();
             if (advances) {
                 hasNoneToSpare =

@@ -63,6 +63,11 @@ final class Link extends ByteToMessageDecoder {
         this.traffic = traffic;
     }
 
+    /** Offers are asked of every peer, and are short. */
+    static boolean invitesLongAnswer(Message message) {
+        return message instanceof Message.Request && !(message instanceof Message.AskOffer);
+    }
+
     static byte[] frame(Consumer<Encoder> content) {
         var out = new Encoder(512).raw(new byte[Integer.BYTES]);
         content.accept(out);
@@ -169,7 +174,7 @@ final class Link extends ByteToMessageDecoder {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             sketch.checkAhead(key);
         }
-        if (message instanceof Message.Answer && unansweredRequests > 0) {
+        if (message instanceof Message.Answer && !(message instanceof Message.Offer) && unansweredRequests > 0) {
             unansweredRequests--;
         }
         if (unhandledBytes.addAndGet(weightBytes) > MAX_UNHANDLED_BYTES) {

@@ -157,7 +157,7 @@ public final class Mesh implements AutoCloseable {
 
     /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */
     public void send(int[] peers, Message message) {
-        postings.add(new Posting(peers, Link.frame(message::encode), message instanceof Message.Request));
+        postings.add(new Posting(peers, Link.frame(message::encode), Link.invitesLongAnswer(message)));
     }
 
     /** Sends all that waits, in one write to each peer. */

@@ -178,13 +178,13 @@ public final class StandInHistory {
 
         @Override
         public boolean hasState() {
-            return snapshots.target().isEmpty();
+            return snapshots.hasState();
         }
 
         @Override
         public void restore(Anchor snapshot, List<EpochChange> changes) {
             skippedHeight = Math.max(skippedHeight, snapshot.header().height());
-            snapshots.restore(snapshot);
+            snapshots.restore(certified(), snapshot);
         }
 
         @Override
@@ -220,7 +220,7 @@ public final class StandInHistory {
 
         @Override
         public void damage() {
-            throw new UnsupportedOperationException("only the real ledger has a disk");
+            snapshots.outdate();
         }
 
         @Override

@@ -5,6 +5,7 @@ import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
@@ -20,12 +21,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's snapshots in a large simulation. They have no contents, but as many pieces, of the same size, as a real
- * node fetched after 48 million actions among 2 million members; and as at the peak, no two snapshots share a hot piece.
+ * One node's snapshots in a large simulation. They have no contents, but as many pieces, of the same size, as
+ * differ among 2 million members of whose actions a tenth are posts; and as at the peak, no two snapshots share a hot piece.
  */
 final class StandInSnapshots {
     private static final int HOT_PIECES = 2_000;
-    private static final int PAGES = 18_750;
+    private static final int ACTIONS_PER_PAGE = 2_560;
+    private static final long LONG_ABSENCE_ACTIONS = 48_000_000;
     private static final int MAX_PAGES_ASKED = 256;
     private static final byte[] PIECE = new byte[62_000];
 
@@ -33,6 +35,8 @@ final class StandInSnapshots {
     private final Set<PieceId> lacking = new HashSet<>();
     private final List<PieceId> unannounced = new ArrayList<>();
     private @Nullable Anchor target;
+    private boolean isOutdated;
+    private long missedActions;
     private int pagesUnasked;
     private boolean isAfresh;
 
@@ -69,7 +73,18 @@ final class StandInSnapshots {
         return Optional.ofNullable(target);
     }
 
-    void restore(Anchor snapshot) {
+    /** From here on the node is as if it had missed twenty minutes of the peak, which would take hours to simulate. */
+    void outdate() {
+        isOutdated = true;
+        shelfNewestFirst.clear();
+    }
+
+    boolean hasState() {
+        return target == null && !isOutdated;
+    }
+
+    void restore(BlockHeader own, Anchor snapshot) {
+        missedActions = isOutdated ? LONG_ABSENCE_ACTIONS : snapshot.header().position() - own.position();
         target = snapshot;
         beginAfresh(0);
         need(new PieceId(PieceId.Kind.MANIFEST, 0, snapshot.header().eventsHash()));
@@ -88,7 +103,8 @@ final class StandInSnapshots {
         } else if (target != null && lacking.isEmpty()) {
             shelve(target);
             target = null;
-            beginAfresh(PAGES);
+            isOutdated = false;
+            beginAfresh((int) (missedActions / ACTIONS_PER_PAGE));
         }
         while (pagesUnasked > 0 && lacking.size() < MAX_PAGES_ASKED) {
             need(new PieceId(PieceId.Kind.POSTS, --pagesUnasked, Hash.ZERO));
