@@ -37,7 +37,9 @@ async function reseat(machine, { federation, recorder }) {
 export async function churnRoster({ federation, machines, random, recorder }, isOver) {
   for (; !isOver(); await sleep(random.below(4_000))) {
     const candidate = federation.candidate(random.below(machines.length));
-    await recorder.council.decide((governance) => holdsSeat(candidate, governance) && changes.replace(candidate));
+    // The rules never take a key again that has lied, even for the seat that it still holds.
+    const isDisgraced = ({ convictions }) => convictions.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
+    await recorder.council.decide((governance) => holdsSeat(candidate, governance) && !isDisgraced(governance) && changes.replace(candidate));
   }
 }
 
