@@ -1,4 +1,4 @@
-// A network's folders, made by the commands of docs/FOUNDING.md.
+// A network's folders, made by the commands of docs/OPERATING.md.
 import { execFile } from 'node:child_process';
 import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { availableParallelism } from 'node:os';

@@ -43,6 +43,17 @@ final class Acting {
         }
     }
 
+    /** @param asWell the user's word that the sheet is not an earlier one over again */
+    void perform(Sheet sheet, boolean asWell) throws IOException, InterruptedException {
+        if (signOnly || sending.namesReceiptFile()) {
+            throw new CommandException("--sign-only and --receipt are for a single action, not a file");
+        }
+        Wallet.Key key = wallet().key(signer);
+        try (Session session = sending.online().open()) {
+            new SheetRun(sending.online().home(), session, key, sheet).perform(asWell);
+        }
+    }
+
     /** Opens an account for a key; if that key is in the wallet, it learns its account. */
     void openAccount(String key, Function<PublicKey, Operation> operation) throws IOException {
         Optional<Outcome> outcome = perform(operation.apply(unusedKey(key)));

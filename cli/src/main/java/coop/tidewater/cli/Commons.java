@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             SimCommand.class,
             UpCommand.class,
             NodeCommand.class,
+            DoctorCommand.class,
             AuditCommand.class,
             ConnectCommand.class,
             StatusCommand.class,
@@ -33,6 +34,8 @@ import picocli.CommandLine.ScopeType;
             MemberCommands.Show.class,
             MemberCommands.Pay.class,
             MemberCommands.Enrol.class,
+            StatementCommand.class,
+            ReceiptCommand.class,
             SpaceCommands.class,
             MemberCommands.Send.class,
             MemberCommands.Verify.class,
@@ -63,7 +66,7 @@ public final class Commons {
         return 1;
     }
 
-    private static String explain(Throwable failure) {
+    static String explain(Throwable failure) {
         Throwable cause = failure.getCause();
         boolean onlyWraps = failure instanceof CompletionException
                 || failure instanceof ExecutionException

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,15 +22,14 @@ final class ConnectCommand implements Task {
     @Parameters(
             index = "1..*",
             arity = "1..*",
-            paramLabel = "HOST:PORT",
-            description = "Some of its nodes, your own co-op's first.")
+            paramLabel = "ADDRESS",
+            description = "Some of its nodes, your own co-op's first: HOST:PORT, or https://HOST:PORT for TLS.")
     private List<String> nodes;
 
     @Override
     public void perform() throws IOException {
         Wallet wallet = home.wallet();
-        var chosen = new Wallet.Network(
-                Hash.fromHex(network), nodes.stream().map(Address::parse).toList());
+        var chosen = new Wallet.Network(Hash.fromHex(network), wallet.endpoints(nodes));
         if (Files.exists(wallet.networkFile()) && !wallet.network().id().equals(chosen.id())) {
             throw new CommandException(
                     wallet.path() + " belongs to network " + wallet.network().id() + "; choose another --dir");

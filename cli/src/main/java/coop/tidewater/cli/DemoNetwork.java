@@ -71,7 +71,7 @@ final class DemoNetwork {
                     ports.peers().get(id),
                     otherNodes(ports)));
         }
-        wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
+        wallet.save(Wallet.Network.plain(genesis.hash(), ports.api()));
         return nodes;
     }
 
@@ -121,7 +121,7 @@ final class DemoNetwork {
                             ports.peers().get(id),
                             extra);
         }
-        wallet.save(new Wallet.Network(genesis.hash(), ports.api()));
+        wallet.save(Wallet.Network.plain(genesis.hash(), ports.api()));
         return nodes;
     }
 }

@@ -10,14 +10,21 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** What a member does with an account. */
 final class MemberCommands {
     static final String ACCOUNT_HELP = "An account with its check digits, or the name of a key of yours.";
     static final String KEY_HELP = "A public key in hexadecimal, or the name of a key of yours.";
+
+    private static final String AS_WELL_HELP =
+            "Run the file though an earlier one had the same rows, or is unfinished.";
+    private static final String RERUN_HELP =
+            "A file is checked whole before any row is sent. If its run is cut short, repeat the command: no row is done twice.";
 
     private MemberCommands() {}
 
@@ -46,34 +53,63 @@ final class MemberCommands {
         }
     }
 
-    @Command(name = "pay", description = "Transfer credits.")
+    @Command(
+            name = "pay",
+            description = {"Transfer credits, to one account or to each row of a CSV file.", RERUN_HELP})
     static final class Pay implements Task {
         @Mixin
         private Acting acting;
 
-        @Parameters(index = "0", paramLabel = "ACCOUNT", description = ACCOUNT_HELP)
+        @Parameters(
+                index = "0",
+                paramLabel = "ACCOUNT|FILE.csv",
+                description = {ACCOUNT_HELP, "Or a file with the columns account and credits."})
         private String recipient;
 
-        @Parameters(index = "1", paramLabel = "CREDITS", description = "A whole number.")
-        private long amount;
+        @Parameters(index = "1", arity = "0..1", paramLabel = "CREDITS", description = "A whole number.")
+        private @Nullable Long amount;
+
+        @Option(names = "--as-well", description = AS_WELL_HELP)
+        private boolean asWell;
 
         @Override
-        public void perform() throws IOException {
-            acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount));
+        public void perform() throws IOException, InterruptedException {
+            if (Sheet.isNamedBy(recipient) != (amount == null)) {
+                throw new CommandException("name either an account and the credits, or only a .csv file");
+            }
+            if (amount == null) {
+                acting.perform(Sheet.ofPayments(Path.of(recipient)), asWell);
+            } else {
+                acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount));
+            }
         }
     }
 
-    @Command(name = "enrol", description = "As a steward, open an account for a member of your co-op.")
+    @Command(
+            name = "enrol",
+            description = {
+                "As a steward, open an account for a member of your co-op, or for each row of a CSV file.",
+                RERUN_HELP
+            })
     static final class Enrol implements Task {
         @Mixin
         private Acting acting;
 
-        @Parameters(paramLabel = "KEY", description = KEY_HELP)
+        @Parameters(
+                paramLabel = "KEY|FILE.csv",
+                description = {KEY_HELP, "Or a file with the column key."})
         private String key;
 
+        @Option(names = "--as-well", description = AS_WELL_HELP)
+        private boolean asWell;
+
         @Override
-        public void perform() throws IOException {
-            acting.openAccount(key, Operation.Enrol::new);
+        public void perform() throws IOException, InterruptedException {
+            if (Sheet.isNamedBy(key)) {
+                acting.perform(Sheet.ofEnrolments(Path.of(key)), asWell);
+            } else {
+                acting.openAccount(key, Operation.Enrol::new);
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,8 +47,8 @@ final class NodeProcesses implements AutoCloseable {
     void awaitServing(Wallet.Network network) throws IOException, InterruptedException {
         try (var transport = new Transport(1)) {
             var nodes = new ArrayList<NodeClient>();
-            for (Address address : network.nodes()) {
-                nodes.add(transport.connect(address.resolve(), new Verifier(network.id())));
+            for (Endpoint endpoint : network.nodes()) {
+                nodes.add(transport.connect(endpoint, new Verifier(network.id())));
             }
             if (!await(START_TIMEOUT, () -> nodes.stream().anyMatch(NodeProcesses::isServing))) {
                 throw failure(0, "is still not serving");

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.node.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,10 @@ final class Online {
     @Mixin
     private Home home;
 
-    @Option(names = "--node", paramLabel = "HOST:PORT", description = "Ask only this node. May be repeated.")
+    @Option(
+            names = "--node",
+            paramLabel = "ADDRESS",
+            description = "Ask only this node: HOST:PORT or https://HOST:PORT. May be repeated.")
     private List<String> nodes = new ArrayList<>();
 
     @Option(
@@ -31,8 +33,7 @@ final class Online {
         Wallet.Network known = home.wallet().network();
         var network = nodes.isEmpty()
                 ? known
-                : new Wallet.Network(
-                        known.id(), nodes.stream().map(Address::parse).toList());
+                : new Wallet.Network(known.id(), home.wallet().endpoints(nodes));
         return new Session(home.wallet(), network, Duration.ofSeconds(timeoutSeconds));
     }
 }

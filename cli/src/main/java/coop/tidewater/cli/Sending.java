@@ -25,6 +25,10 @@ final class Sending {
             description = "Where to save the receipt (default: under DIR/receipts).")
     private @Nullable Path receiptFile;
 
+    boolean namesReceiptFile() {
+        return receiptFile != null;
+    }
+
     Online online() {
         return online;
     }

@@ -10,7 +10,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -25,12 +24,8 @@ final class Session implements AutoCloseable {
     Session(Wallet wallet, Wallet.Network network, Duration timeout) throws IOException {
         this.wallet = wallet;
         this.network = network.id();
-        this.client = new LedgerClient(
-                network.id(),
-                network.nodes().stream()
-                        .map(node -> InetSocketAddress.createUnresolved(node.host(), node.port()))
-                        .toList(),
-                new Patience(Patience.STANDARD.askAnotherAfter(), timeout));
+        this.client = LedgerClient.of(
+                network.id(), network.nodes(), new Patience(Patience.STANDARD.askAnotherAfter(), timeout));
         client.haveSeen(wallet.update(network.id(), POSITION, seen -> seen));
     }
 
@@ -55,11 +50,19 @@ final class Session implements AutoCloseable {
     }
 
     Action sign(Wallet.Key key, Operation operation) throws IOException {
-        long account = key.account().or(() -> operatorAccount(key)).orElseGet(() -> wallet.account(key.name()));
+        long account = accountOf(key);
+        return new Member(network, account, key.secret(), reserveNumbers(account, key, 1)).sign(operation);
+    }
+
+    long accountOf(Wallet.Key key) {
+        return key.account().or(() -> operatorAccount(key)).orElseGet(() -> wallet.account(key.name()));
+    }
+
+    /** Gives the first of them. */
+    long reserveNumbers(long account, Wallet.Key key, int count) throws IOException {
         long free = client.member(account, key.secret()).join().nextNumber();
         // Another command may have signed with the next number, and not have its receipt yet.
-        long next = wallet.update(network, "next-number-of-" + account, taken -> Math.max(taken, free) + 1);
-        return new Member(network, account, key.secret(), next - 1).sign(operation);
+        return wallet.update(network, "next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;
     }
 
     private Optional<Long> operatorAccount(Wallet.Key key) {

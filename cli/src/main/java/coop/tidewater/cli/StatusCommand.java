@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
@@ -36,13 +37,19 @@ final class StatusCommand implements Task {
     }
 
     private static CompletableFuture<Report> ask(NodeClient node, Hash network) {
-        String address = node.address().getHostString() + ":" + node.address().getPort() + "  ";
+        String address = node.endpoint() + "  ";
         return node.status()
                 .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenApply(status -> status.network().equals(network)
                         ? new Report(status.node().isServing(), address + describe(status))
                         : new Report(false, address + "is in another network"))
-                .exceptionally(_ -> new Report(false, address + "does not answer"));
+                .exceptionally(failure -> new Report(false, address + "does not answer" + reasonIn(failure)));
+    }
+
+    private static String reasonIn(Throwable failure) {
+        return failure.getCause() instanceof LedgerException known
+                ? " (" + Words.harmless(known.problem().detail()) + ")"
+                : "";
     }
 
     private static String describe(Response.Status status) {

@@ -1,7 +1,7 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.client.AccountName;
-import coop.tidewater.node.config.Address;
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
@@ -18,6 +18,9 @@ import picocli.CommandLine.Option;
 @Command(name = "up", description = "Run a network on this machine, with a few funded members, until interrupted.")
 final class UpCommand implements Task {
     private static final int DEFAULT_NODES = 4;
+    /** A node starts by asking its peers where the network is, so it needs one. */
+    private static final int MIN_NODES = 2;
+
     private static final int MAX_NODES = 100;
 
     @Mixin
@@ -49,8 +52,8 @@ final class UpCommand implements Task {
 
     private List<NodeFolder> found(DemoNetwork demo) throws IOException {
         int count = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
-        if (count < 1 || count > MAX_NODES) {
-            throw new CommandException("--nodes is from 1 to " + MAX_NODES);
+        if (count < MIN_NODES || count > MAX_NODES) {
+            throw new CommandException("--nodes is from " + MIN_NODES + " to " + MAX_NODES);
         }
         return demo.found(Ports.claim(port, count));
     }
@@ -67,7 +70,7 @@ final class UpCommand implements Task {
     private void welcome(NodeProcesses processes) throws IOException {
         Wallet wallet = home.wallet();
         home.say("\nNetwork " + wallet.network().id() + " is up.");
-        List<Address> addresses = wallet.network().nodes();
+        List<Endpoint> addresses = wallet.network().nodes();
         for (int id = 0; id < addresses.size(); id++) {
             home.say("  node " + id + "  http://" + addresses.get(id) + "/  process " + processes.pid(id));
         }

@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.crypto.Hash;
@@ -28,7 +29,13 @@ record Wallet(Path path) {
     private static final String NAME_FORM = "[A-Za-z][A-Za-z0-9_-]{0,62}";
 
     /** Whom to trust, and whom to ask. */
-    record Network(Hash id, List<Address> nodes) {}
+    record Network(Hash id, List<Endpoint> nodes) {
+        static Network plain(Hash id, List<Address> nodes) {
+            return new Network(
+                    id,
+                    nodes.stream().map(node -> Endpoint.parse(node.toString())).toList());
+        }
+    }
 
     /** A secret key, and the account that it speaks for once that is known. */
     record Key(String name, SigningKey secret, Optional<Long> account) {}
@@ -45,17 +52,25 @@ record Wallet(Path path) {
         var settings = new Settings(networkFile());
         var network = new Network(
                 settings.required("network", Hash::fromHex),
-                settings.required(
-                        "nodes",
-                        nodes -> Stream.of(nodes.split("\\s+"))
-                                .map(Address::parse)
-                                .toList()));
+                settings.required("nodes", nodes -> endpoints(List.of(nodes.split("\\s+")))));
         settings.rejectUnread();
         return network;
     }
 
+    /** If it is there, its certificates are trusted for TLS instead of the usual authorities. */
+    Path trustedFile() {
+        return path.resolve("trusted.pem");
+    }
+
+    List<Endpoint> endpoints(List<String> addresses) {
+        Optional<Path> trusted = Optional.of(trustedFile()).filter(Files::exists);
+        return addresses.stream()
+                .map(address -> Endpoint.parse(address, trusted))
+                .toList();
+    }
+
     void save(Network network) throws IOException {
-        String nodes = network.nodes().stream().map(Address::toString).collect(Collectors.joining(" "));
+        String nodes = network.nodes().stream().map(Endpoint::toString).collect(Collectors.joining(" "));
         write(networkFile(), "network = " + network.id() + "\nnodes = " + nodes + "\n");
     }
 

@@ -25,7 +25,7 @@ final class Words {
                         of(action, receipt.outcome()));
     }
 
-    private static String of(Operation operation) {
+    static String of(Operation operation) {
         return switch (operation) {
             case Operation.Transfer transfer ->
                 "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
@@ -66,12 +66,15 @@ final class Words {
                 + Hash.of(out).toString().substring(0, 32) + ")";
     }
 
+    static String of(Outcome outcome) {
+        return outcome.succeeded()
+                ? "done"
+                : "NOT done, because " + outcome.verdict().reason();
+    }
+
     private static String of(Action action, Outcome outcome) {
-        if (!outcome.succeeded()) {
-            return "NOT done, because " + outcome.verdict().reason();
-        }
         if (outcome.created().isEmpty()) {
-            return "done";
+            return of(outcome);
         }
         long number = outcome.created().getAsLong();
         return "done, as "

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Every change of docs/FOUNDING.md, by the operators' own commands, on a running network of whole nodes. */
+/** Every change of docs/OPERATING.md, by the operators' own commands, on a running network of whole nodes. */
 @Timeout(600)
 class OperatorsTest {
     private static final int SPARE_ADDRESS = 6;

@@ -26,7 +26,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import java.net.InetSocketAddress;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -66,11 +66,11 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private @Nullable Anchor anchor;
     private boolean anchorHolds;
 
-    Connection(InetSocketAddress address, Verifier verifier, EventLoop loop) {
-        this.node = address.getHostString() + ":" + address.getPort();
+    Connection(Endpoint endpoint, Verifier verifier, EventLoop loop) {
+        this.node = endpoint.toString();
         this.verifier = verifier;
         this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
-        ChannelFuture dialling = dial(address, loop);
+        ChannelFuture dialling = dial(endpoint, loop);
         this.channel = dialling.channel();
         dialling.addListener(done -> {
             if (!done.isSuccess()) {
@@ -79,11 +79,9 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
         });
     }
 
-    private ChannelFuture dial(InetSocketAddress address, EventLoop loop) {
-        String host =
-                address.getHostString().contains(":") ? "[" + address.getHostString() + "]" : address.getHostString();
+    private ChannelFuture dial(Endpoint endpoint, EventLoop loop) {
         var webSocket = WebSocketClientProtocolConfig.newBuilder()
-                .webSocketUri("ws://" + host + ":" + address.getPort() + "/v1/stream?rosters=" + verifier.rosterCount())
+                .webSocketUri("ws://" + endpoint.authority() + "/v1/stream?rosters=" + verifier.rosterCount())
                 .maxFramePayloadLength(MAX_ANSWER_BYTES)
                 .handshakeTimeoutMillis(CONNECT_TIMEOUT.toMillis())
                 .withUTF8Validator(false)
@@ -95,6 +93,8 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel fresh) {
+                        endpoint.newEngine()
+                                .ifPresent(engine -> fresh.pipeline().addLast(new SslHandler(engine)));
                         fresh.pipeline()
                                 .addLast(
                                         new HttpClientCodec(),
@@ -104,7 +104,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                                         Connection.this);
                     }
                 })
-                .connect(address);
+                .connect(endpoint.host(), endpoint.port());
     }
 
     boolean needsReplacing() {

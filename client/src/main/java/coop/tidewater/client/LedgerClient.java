@@ -40,19 +40,28 @@ public final class LedgerClient implements AutoCloseable {
     private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
     private volatile int lastGoodNode;
 
-    /** @param addresses of nodes' APIs, the preferred one first */
+    /** @param addresses of nodes' APIs, without TLS, the preferred one first */
     public LedgerClient(Hash network, List<InetSocketAddress> addresses) {
         this(network, addresses, Patience.STANDARD);
     }
 
     public LedgerClient(Hash network, List<InetSocketAddress> addresses, Patience patience) {
-        if (addresses.isEmpty()) {
+        this(network, patience, addresses.stream().map(Endpoint::plain).toList());
+    }
+
+    /** For nodes with or without TLS, the preferred one first. */
+    public static LedgerClient of(Hash network, List<Endpoint> endpoints, Patience patience) {
+        return new LedgerClient(network, patience, endpoints);
+    }
+
+    private LedgerClient(Hash network, Patience patience, List<Endpoint> endpoints) {
+        if (endpoints.isEmpty()) {
             throw new IllegalArgumentException("a client needs the address of at least one node");
         }
         this.verifier = new Verifier(network);
-        this.nodes = addresses.stream()
+        this.nodes = endpoints.stream()
                 .distinct()
-                .map(address -> transport.connect(address, verifier))
+                .map(endpoint -> transport.connect(endpoint, verifier))
                 .toList();
         this.patience = patience;
     }

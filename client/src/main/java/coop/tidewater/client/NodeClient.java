@@ -10,7 +10,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * block there.
  */
 public final class NodeClient implements AutoCloseable {
-    private final InetSocketAddress address;
+    private final Endpoint endpoint;
     private final Verifier verifier;
     private final EventLoop loop;
     private final long lingerNanos;
@@ -39,15 +38,15 @@ public final class NodeClient implements AutoCloseable {
     private @Nullable Connection connection;
     private boolean closed;
 
-    NodeClient(InetSocketAddress address, Verifier verifier, EventLoop loop, Duration linger) {
-        this.address = address;
+    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger) {
+        this.endpoint = endpoint;
         this.verifier = verifier;
         this.loop = loop;
         this.lingerNanos = linger.toNanos();
     }
 
-    public InetSocketAddress address() {
-        return address;
+    public Endpoint endpoint() {
+        return endpoint;
     }
 
     /** Waits for the action's receipt. It is always safe to submit the same action again, here or elsewhere. */
@@ -109,7 +108,7 @@ public final class NodeClient implements AutoCloseable {
         }
         sendPending.set(false);
         if (connection == null || connection.needsReplacing()) {
-            connection = new Connection(address, verifier, loop);
+            connection = new Connection(endpoint, verifier, loop);
         }
         // Only those that are here now: a failed call's owner may ask again at once, and must not keep this thread.
         for (int count = calls.size(); count > 0; count--) {

@@ -26,8 +26,13 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Returns at once: the connection is made when it is first needed, and again whenever it has been lost. */
+    public NodeClient connect(Endpoint endpoint, Verifier verifier) {
+        return new NodeClient(endpoint, verifier, threads.next(), linger);
+    }
+
+    /** Without TLS. */
     public NodeClient connect(InetSocketAddress address, Verifier verifier) {
-        return new NodeClient(address, verifier, threads.next(), linger);
+        return connect(Endpoint.plain(address), verifier);
     }
 
     ScheduledExecutorService timer() {

@@ -1,6 +1,7 @@
 package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.api.Host;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Tally;
 import coop.tidewater.node.net.Traffic;
@@ -37,6 +38,24 @@ record Metrics(PrometheusRegistry registry) {
                 "commons_durable_height",
                 "The newest block on disk",
                 () -> ledger.durable().header().height());
+    }
+
+    /** What the alerts in deploy/ need. */
+    void watchHealth(Host host, Ledger ledger, Path dataFolder) {
+        gauge(
+                "commons_serving",
+                "1 if the node answers clients",
+                () -> host.status().isServing() ? 1 : 0);
+        gauge(
+                "commons_roster_size",
+                "Seats in the roster",
+                () -> ledger.head().nextRoster().size());
+        gauge(
+                "commons_block_time_seconds",
+                "The newest certified block's time",
+                () -> ledger.certified().header().timeMillis() / 1e3);
+        gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
+        gauge("jvm_heap_max_bytes", "The most heap allowed", Runtime.getRuntime()::maxMemory);
     }
 
     private void watchReplica(ReplicaLoop loop, Tally tally) {

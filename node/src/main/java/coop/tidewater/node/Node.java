@@ -100,7 +100,7 @@ public final class Node implements AutoCloseable {
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
-        ApiServer api = keep(ApiServer.start(config.api().resolve(), ledger, host, intake, registry));
+        ApiServer api = keep(ApiServer.start(config.api().resolve(), config.tls(), ledger, host, intake, registry));
 
         var log = new LogWriter(
                 recovery.log(),
@@ -129,7 +129,9 @@ public final class Node implements AutoCloseable {
         var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         var replica = new Replica(start, settings, notary, clock, tapped);
-        new Metrics(registry).watch(effects, replica.tally(), ledger);
+        var metrics = new Metrics(registry);
+        metrics.watchHealth(host, ledger, config.dataFolder());
+        metrics.watch(effects, replica.tally(), ledger);
         mesh.start();
         loop.start(replica, mesh::flush);
     }

@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
             Executors.newFixedThreadPool(READER_THREADS, new DefaultThreadFactory("api-reader", true));
     private final Doorway doorway = new Doorway();
 
+    private final Optional<ApiTls> tls;
     private final Ledger ledger;
     private final Host host;
     private final Desk desk;
@@ -68,8 +71,14 @@ public final class ApiServer implements AutoCloseable {
     private final Channel listener;
 
     private ApiServer(
-            InetSocketAddress address, Ledger ledger, Host host, Executor signaturePool, PrometheusRegistry registry)
+            InetSocketAddress address,
+            Optional<ApiTls> tls,
+            Ledger ledger,
+            Host host,
+            Executor signaturePool,
+            PrometheusRegistry registry)
             throws IOException {
+        this.tls = tls;
         this.ledger = ledger;
         this.host = host;
         this.desk = new Desk(ledger, host, this::onDeskThread, this::conclude);
@@ -92,7 +101,19 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             InetSocketAddress address, Ledger ledger, Host host, Executor signaturePool, PrometheusRegistry registry)
             throws IOException {
-        return new ApiServer(address, ledger, host, signaturePool, registry);
+        return start(address, Optional.empty(), ledger, host, signaturePool, registry);
+    }
+
+    public static ApiServer start(
+            InetSocketAddress address,
+            Optional<NodeConfig.Tls> tlsFiles,
+            Ledger ledger,
+            Host host,
+            Executor signaturePool,
+            PrometheusRegistry registry)
+            throws IOException {
+        Optional<ApiTls> tls = tlsFiles.isPresent() ? Optional.of(new ApiTls(tlsFiles.get())) : Optional.empty();
+        return new ApiServer(address, tls, ledger, host, signaturePool, registry);
     }
 
     public InetSocketAddress address() {
@@ -169,6 +190,7 @@ public final class ApiServer implements AutoCloseable {
             channel.close();
             return;
         }
+        tls.ifPresent(secure -> channel.pipeline().addLast(secure.newHandler(channel.alloc())));
         var caller = new Caller(channel, toIntake, toQuickReads, toReads, host, metrics);
         channel.pipeline()
                 .addLast(

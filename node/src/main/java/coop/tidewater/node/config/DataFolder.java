@@ -64,6 +64,18 @@ public final class DataFolder implements Closeable {
         }
     }
 
+    /** Whether a node is running on it. */
+    public static boolean isInUse(Path folder) throws IOException {
+        if (!Files.exists(folder.resolve(LOCK))) {
+            return false;
+        }
+        try (DataFolder _ = lock(folder.toRealPath())) {
+            return false;
+        } catch (SetupException locked) {
+            return true;
+        }
+    }
+
     private static DataFolder lock(Path folder) throws IOException {
         if (LOCKED_IN_THIS_PROCESS.add(folder)) {
             var data = new DataFolder(folder, FileChannel.open(folder.resolve(LOCK), CREATE, WRITE));

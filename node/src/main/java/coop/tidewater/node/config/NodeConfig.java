@@ -19,9 +19,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * One node's configuration file. docs/OPERATING.md describes each setting.
+ * One node's configuration file. deploy/node.conf describes each setting.
  *
  * @param foundingState without one, a new node fetches the state from its peers
+ * @param tls the certificate for clients; without one, they are served plain HTTP
  * @param listen where peers' connections arrive, which behind a proxy is not the address in the roster
  * @param otherNodes where clients reach some other nodes, for the members' page to fall back on
  * @param dialFrom the local address of outgoing connections
@@ -37,6 +38,7 @@ public record NodeConfig(
         Path keyFile,
         Path dataFolder,
         Address api,
+        Optional<Tls> tls,
         Address listen,
         List<String> otherNodes,
         Optional<InetAddress> dialFrom,
@@ -51,6 +53,9 @@ public record NodeConfig(
     private static final long DEFAULT_HISTORY_BYTES = 20_000_000_000L;
     private static final String DETOUR = "dial.";
 
+    /** Two PEM files. */
+    public record Tls(Path certificate, Path key) {}
+
     public static NodeConfig read(Path file) {
         var settings = new Settings(file);
         var config = new NodeConfig(
@@ -60,6 +65,7 @@ public record NodeConfig(
                 settings.path("keys"),
                 settings.path("data"),
                 settings.required("api", Address::parse),
+                tlsIn(settings),
                 settings.required("listen", Address::parse),
                 settings.optional("other-nodes", NodeConfig::urlsIn).orElse(List.of()),
                 settings.optional("dial-from", InetAddress::ofLiteral),
@@ -103,6 +109,12 @@ public record NodeConfig(
         } catch (MalformedException e) {
             throw new SetupException(genesisFile + " is not a genesis: " + e.getMessage(), e);
         }
+    }
+
+    private static Optional<Tls> tlsIn(Settings settings) {
+        return settings.namesMatching("tls-(certificate|key)").isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Tls(settings.path("tls-certificate"), settings.path("tls-key")));
     }
 
     private static Map<Integer, Address> detoursIn(Settings settings) {

@@ -227,6 +227,7 @@ class MeshTest {
                     none,
                     none,
                     address,
+                    Optional.empty(),
                     address,
                     List.of(),
                     Optional.empty(),

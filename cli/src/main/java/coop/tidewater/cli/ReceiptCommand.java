@@ -1,0 +1,48 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.ReceiptFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "receipt",
+        description = "Save the receipt of one row of a CSV file that was run, for 'commons verify'.")
+final class ReceiptCommand implements Task {
+    @Mixin
+    private Online online;
+
+    @Parameters(index = "0", paramLabel = "FILE.csv", description = "The file that was paid or enrolled.")
+    private Path sheet;
+
+    @Parameters(index = "1", paramLabel = "POSITION", description = "The row's position, from the run's results.")
+    private long position;
+
+    @Parameters(index = "2", paramLabel = "OUT", description = "Where to save the receipt.")
+    private Path out;
+
+    @Override
+    public void perform() throws IOException {
+        var found = new ArrayList<ReceiptLog.Entry>();
+        ReceiptLog.read(RunFolder.of(online.home().wallet(), sheet).receiptsFile(), entry -> {
+            if (entry.receipt().position() == position) {
+                found.add(entry);
+            }
+        });
+        if (found.isEmpty()) {
+            throw new CommandException(
+                    "the run of " + sheet.getFileName() + " has no receipt for position " + position);
+        }
+        ReceiptLog.Entry entry = found.getFirst();
+        try (Session session = online.open()) {
+            session.governance(); // Any read brings the chain of rosters, which the file includes.
+            ReceiptFile file = session.client().fileOf(entry.action(), entry.receipt());
+            file.verify(session.client().verifier().network());
+            Wallet.write(out, file.bytes());
+        }
+        online.home().say(Words.of(entry.action(), entry.receipt()) + "\nThe receipt is verified, and saved in " + out);
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.proof.Receipt;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+
+/** What has come of each row of a {@link Sheet} so far. */
+final class RunResults {
+    private sealed interface Result {}
+
+    private record Receipted(long position, Outcome outcome) implements Result {}
+
+    private record Closed(Standing standing) implements Result {}
+
+    private final Sheet sheet;
+    private final Result[] results;
+    private final BitSet answered = new BitSet();
+    private final BitSet done = new BitSet();
+
+    RunResults(Sheet sheet) {
+        this.sheet = sheet;
+        this.results = new Result[sheet.rows().size()];
+    }
+
+    void receipted(int row, Receipt receipt) {
+        results[row] = new Receipted(receipt.position(), receipt.outcome());
+        answered.set(row);
+        done.set(row, receipt.outcome().succeeded());
+    }
+
+    void closed(int row, Standing standing) {
+        results[row] = new Closed(standing);
+        answered.set(row);
+    }
+
+    /** The number of rows, if there is none. */
+    int nextUnanswered(int fromRow) {
+        return answered.nextClearBit(fromRow);
+    }
+
+    boolean areAllDone() {
+        return done.cardinality() == results.length;
+    }
+
+    String summary() {
+        int notDone = answered.cardinality() - done.cardinality();
+        return String.format(Locale.ROOT, "%,d of %,d rows done", done.cardinality(), results.length)
+                + (notDone == 0 ? "" : String.format(Locale.ROOT, ", and %,d not", notDone));
+    }
+
+    void write(Path file) throws IOException {
+        var text = new StringWriter();
+        try (CsvWriter csv = CsvWriter.builder().build(text)) {
+            csv.writeRecord("line", "account", "credits", "key", "position", "result");
+            for (int row = 0; row < results.length; row++) {
+                csv.writeRecord(cellsOf(sheet.rows().get(row), results[row]));
+            }
+        }
+        Wallet.write(file, text.toString());
+    }
+
+    private static List<String> cellsOf(Sheet.Row row, Result result) {
+        var cells = new ArrayList<>(List.of(Long.toString(row.line())));
+        cells.addAll(
+                switch (row.operation()) {
+                    case Operation.Transfer transfer ->
+                        List.of(AccountName.of(transfer.recipient()), Long.toString(transfer.amount()), "");
+                    case Operation.Enrol enrol ->
+                        List.of(createdAccount(result), "", enrol.key().toString());
+                    default -> throw new IllegalArgumentException("a sheet holds only payments and enrolments");
+                });
+        cells.addAll(
+                switch (result) {
+                    case Receipted(long position, Outcome outcome) ->
+                        List.of(Long.toString(position), Words.of(outcome));
+                    case Closed(Standing standing)
+                    when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
+                    case Closed _ ->
+                        List.of("", "UNKNOWN: its number is used, but no node has its receipt; see the statement");
+                });
+        return cells;
+    }
+
+    private static String createdAccount(Result result) {
+        return result instanceof Receipted receipted
+                        && receipted.outcome().created().isPresent()
+                ? AccountName.of(receipted.outcome().created().getAsLong())
+                : "";
+    }
+}

@@ -1,0 +1,129 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.UsedNumbers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Does each row of a {@link Sheet} once, however often it is killed and started again. {@link RunPlan} says why. */
+record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) {
+    /** @param asWell the user's word that the sheet is not an earlier one over again */
+    void perform(boolean asWell) throws IOException, InterruptedException {
+        RunFolder folder = RunFolder.of(home.wallet(), sheet.file());
+        try (var _ = folder.lock()) {
+            Optional<RunPlan> earlier = folder.plan();
+            RunPlan plan = earlier.isPresent() ? resume(earlier.get()) : begin(folder, asWell);
+            RunResults results = resultsSoFar(folder, plan);
+            if (earlier.isPresent()) {
+                home.say("This file was begun before, and has " + results.summary() + ".");
+            }
+            try (var log = new ReceiptLog(folder.receiptsFile())) {
+                new RunSender(session.client(), results, log, home::say)
+                        .send(sheet.rows().size(), row -> plan.sign(row, operationOf(row), key.secret()));
+            }
+            results.write(folder.resultsFile());
+            String ending = results.summary() + ". Each row's result is in " + folder.resultsFile();
+            if (!results.areAllDone()) {
+                throw new CommandException(ending);
+            }
+            home.say(ending + ", and 'commons receipt' gives its receipt.");
+        }
+    }
+
+    private RunPlan begin(RunFolder folder, boolean asWell) throws IOException {
+        long account = session.accountOf(key);
+        Hash fingerprint = sheet.fingerprint();
+        if (!asWell) {
+            folder.refuseLookalikes(account, fingerprint);
+        }
+        checkRecipients();
+        checkMeans(signer(account), _ -> true);
+        int count = sheet.rows().size();
+        long highestNumber = session.reserveNumbers(account, key, count) + count - 1;
+        long expiryMillis = System.currentTimeMillis() + RunPlan.LIFETIME.toMillis();
+        var plan = new RunPlan(network(), account, fingerprint, highestNumber, expiryMillis);
+        plan.write(folder.planFile());
+        return plan;
+    }
+
+    private RunPlan resume(RunPlan plan) {
+        if (!plan.network().equals(network())
+                || plan.account() != session.accountOf(key)
+                || !plan.sheet().equals(sheet.fingerprint())) {
+            throw new CommandException("a file called " + sheet.file().getFileName()
+                    + " was run before, with other rows or for another account. To finish that run, put the file back as it was."
+                    + " To make a new one, give the file a new name");
+        }
+        // One reading gives both the balance and the numbers used, so a row that is paid and has no receipt yet is not
+        // counted.
+        Account signer = signer(plan.account());
+        checkMeans(signer, row -> signer.used().use(plan.numberOf(row)) == UsedNumbers.Use.FREE);
+        return plan;
+    }
+
+    private RunResults resultsSoFar(RunFolder folder, RunPlan plan) throws IOException {
+        var results = new RunResults(sheet);
+        ReceiptLog.read(folder.receiptsFile(), entry -> {
+            if (entry.row() < sheet.rows().size() && plan.made(entry.action(), entry.row())) {
+                results.receipted(entry.row(), entry.receipt());
+            }
+        });
+        return results;
+    }
+
+    /** Accounts are numbered without gaps, so only the highest recipients need looking up. */
+    private void checkRecipients() {
+        var linesByRecipient = new TreeMap<Long, Long>();
+        for (Sheet.Row row : sheet.rows()) {
+            if (row.operation() instanceof Operation.Transfer transfer) {
+                linesByRecipient.putIfAbsent(transfer.recipient(), row.line());
+            }
+        }
+        sheet.refuseFor(linesByRecipient.reversed().entrySet().stream()
+                .limit(Sheet.MAX_COMPLAINTS)
+                .takeWhile(named -> session.read(new Query.OfAccount(named.getKey()))
+                        .value()
+                        .isEmpty())
+                .map(named ->
+                        new Sheet.Complaint(named.getValue(), "there is no account " + AccountName.of(named.getKey())))
+                .toList());
+    }
+
+    private void checkMeans(Account signer, IntPredicate isStillToDo) {
+        long left = signer.balance();
+        for (int row :
+                IntStream.range(0, sheet.rows().size()).filter(isStillToDo).toArray()) {
+            Operation operation = operationOf(row);
+            if (operation instanceof Operation.Enrol && !signer.steward()) {
+                throw new CommandException("nothing was sent, because " + Verdict.NOT_A_STEWARD.reason());
+            }
+            left -= operation instanceof Operation.Transfer transfer ? transfer.amount() : 0;
+            if (left < 0) {
+                sheet.refuseFor(List.of(new Sheet.Complaint(
+                        sheet.rows().get(row).line(),
+                        "the " + Words.credits(signer.balance()) + " of " + key.name() + " run out here")));
+            }
+        }
+    }
+
+    private Account signer(long account) {
+        return session.find(new Query.OfAccount(account), "account " + AccountName.of(account));
+    }
+
+    private Operation operationOf(int row) {
+        return sheet.rows().get(row).operation();
+    }
+
+    private Hash network() {
+        return session.client().verifier().network();
+    }
+}

@@ -1,0 +1,174 @@
+package coop.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.HttpURLConnection;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds the files in deploy/, TLS and the doctor to a running node. */
+@Timeout(300)
+class DeploymentTest {
+    private static final Path DEPLOY = Path.of("../deploy");
+
+    private SmallNetwork network;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @Test
+    void theAlertsTheDashboardAndTheManualNameOnlyRealMetrics() throws IOException {
+        network.succeeds("pay bob 1 --as alice");
+        get("/v1/receipts/" + Hash.ZERO); // A counter with labels is not shown until it has counted.
+        Set<String> real = metricsIn(get("/metrics").replaceAll("(?m)^#.*", ""));
+        for (String file : List.of("alerts.yml", "dashboard.json", "../docs/OPERATING.md")) {
+            assertThat(metricsIn(Files.readString(DEPLOY.resolve(file))))
+                    .as(file)
+                    .isNotEmpty()
+                    .isSubsetOf(real);
+        }
+        assertThat(get("/health")).contains("serving");
+        assertThat(get("/ready")).contains("serving");
+    }
+
+    private static Set<String> metricsIn(String text) {
+        return Pattern.compile("\\b(commons|jvm|process)_\\w+")
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
+    }
+
+    private String get(String path) throws IOException {
+        var page = (HttpURLConnection)
+                URI.create("http://" + network.config().api() + path).toURL().openConnection();
+        try (var body = page.getResponseCode() == 200 ? page.getInputStream() : page.getErrorStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+
+    @Test
+    void theCommentedConfigurationHasRealSettingsAndTrueDefaults() throws IOException {
+        String commented = Files.readString(DEPLOY.resolve("node.conf"));
+        Path file = network.folder.resolve("example.conf");
+        NodeConfig plain = NodeConfig.read(Files.writeString(file, commented));
+        assertThat(NodeConfig.read(Files.writeString(file, commented.replaceAll("(?m)^#(?=\\w)", ""))))
+                .usingRecursiveComparison()
+                .ignoringFields("tls", "otherNodes", "dialFrom", "detours")
+                .isEqualTo(plain);
+    }
+
+    @Test
+    void overTlsTheCommandsCheckTheCertificateAndARenewalNeedsNoRestart() throws Exception {
+        network.stopFirst();
+        Path certificate = certify(Duration.ofDays(3));
+        Files.writeString(
+                network.files.configFile(),
+                "tls-certificate = tls.pem\ntls-key = tls.key\n",
+                StandardOpenOption.APPEND);
+        network.startFirst();
+        int port = network.config().api().port();
+        network.succeeds("connect " + network.wallet().network().id() + " https://localhost:" + port);
+
+        assertThat(network.fails("status")).contains("certification path");
+        Files.copy(certificate, network.wallet().trustedFile());
+        network.succeeds("pay bob 5 --as alice");
+        assertThat(network.succeeds("statement bob")).contains("pays 5 credits");
+        assertThat(network.fails("status --node https://127.0.0.1:" + port)).contains("alternative names");
+        network.fails("status --node 127.0.0.1:" + port);
+        assertThat(network.succeeds("doctor " + network.files.configFile())).contains("it expires soon");
+
+        certify(Duration.ofDays(90));
+        network.fails("status");
+        Files.copy(certificate, network.wallet().trustedFile(), StandardCopyOption.REPLACE_EXISTING);
+        network.succeeds("status");
+    }
+
+    private Path certify(Duration lifetime) throws Exception {
+        var keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        var name = new X500Name("CN=test");
+        Instant now = Instant.now();
+        byte[] certificate = new JcaX509v3CertificateBuilder(
+                        name,
+                        BigInteger.ONE,
+                        Date.from(now.minusSeconds(60)),
+                        Date.from(now.plus(lifetime)),
+                        name,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.dNSName, "localhost")))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+                .getEncoded();
+        writePem("tls.key", "PRIVATE KEY", keys.getPrivate().getEncoded());
+        return writePem("tls.pem", "CERTIFICATE", certificate);
+    }
+
+    private Path writePem(String file, String kind, byte[] bytes) throws IOException {
+        return Files.writeString(
+                network.files.path().resolve(file),
+                "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+                        .formatted(kind, Base64.getMimeEncoder().encodeToString(bytes)));
+    }
+
+    @Test
+    void theDoctorNamesWhatIsWrong() throws IOException {
+        String doctor = "doctor " + network.files.configFile();
+        network.succeeds("pay bob 1 --as alice");
+        assertThat(network.succeeds(doctor))
+                .contains("the node is running", "they hold seat 0", "the newest block", "3 of 3 take calls");
+
+        Files.writeString(network.files.configFile(), "clock-offset-millis = -600000\n", StandardOpenOption.APPEND);
+        assertThat(network.succeeds(doctor)).contains("behind the newest block; turn on NTP");
+
+        network.close();
+        Files.setPosixFilePermissions(network.files.keyFile(), PosixFilePermissions.fromString("rw-r--r--"));
+        try (var _ = new ServerSocket(network.config().listen().port())) {
+            assertThat(network.fails(doctor))
+                    .contains(
+                            "cannot listen on " + network.config().listen(),
+                            "chmod 600",
+                            "no node answered",
+                            "0 of 3 take calls");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pay runs, enrolments and statements, by the commands that a treasurer types. */
+@Timeout(600)
+class SheetsTest {
+    private SmallNetwork network;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @Test
+    void aBadFileIsNamedByItsLinesAndPaysNobody() throws IOException {
+        assertThat(refusalOf("account,credits\n1-95,5\n1-59,5\n1-95,1,000\n1-95,0\n1-95,-3\n1-95,2.5\nJan-95,1"))
+                .contains("line 3: the account 1-59 is mistyped", "line 4:", "line 5:", "line 6:", "line 7:", "line 8:")
+                .doesNotContain("line 2:");
+        assertThat(refusalOf("1-95,5\n1-95,5")).contains("line 1: it must name the columns");
+        assertThat(refusalOf("account,credits,note\n1-95,5,\"rent\n1-95,6,food"))
+                .contains("line 2: a quoted cell");
+        assertThat(refusalOf("account,credits\n1-95,5\n" + AccountName.of(1042) + ",5"))
+                .contains("line 3: there is no account");
+        assertThat(refusalOf("account,credits\n1-95,600\n1-95,400\n1-95,1"))
+                .contains("line 4: the 1,000 credits of alice run out");
+        assertThat(refusalOf("account,credits\n")).contains("has no rows");
+        assertThat(network.succeeds("balance bob")).contains("1,000 credits");
+    }
+
+    private String refusalOf(String rows) throws IOException {
+        write("bad.csv", rows);
+        return network.fails("pay @bad.csv --as alice");
+    }
+
+    @Test
+    void aFileIsPaidOnceWhateverBecomesOfItsReceiptsOrItsName() throws IOException {
+        String rows = "\uFEFFNote,Credits,Account\r\n\"Smith, Bob\",600,1-95\r\n\r\nagain,400,1-95\r\n";
+        write("may.csv", rows);
+        assertThat(network.succeeds("pay @may.csv --as alice")).contains("2 of 2 rows done");
+        RunFolder run = RunFolder.of(network.wallet(), Path.of("may.csv"));
+        String results = Files.readString(run.resultsFile());
+
+        // The funds are spent by now, and the receipts torn, yet the rerun finds the same answers.
+        byte[] receipts = Files.readAllBytes(run.receiptsFile());
+        Files.write(run.receiptsFile(), Arrays.copyOf(receipts, receipts.length / 3));
+        assertThat(network.succeeds("pay @may.csv --as alice")).contains("has 0 of 2 rows done", "2 of 2 rows done");
+        assertThat(run.resultsFile()).hasContent(results);
+        assertThat(network.succeeds("balance bob")).contains("2,000 credits");
+
+        network.succeeds("receipt @may.csv 1 @first.receipt");
+        assertThat(network.succeeds("verify @first.receipt")).contains("Valid. Position 1: 0-98 pays");
+
+        write("may.csv", rows.replace("400", "399"));
+        assertThat(network.fails("pay @may.csv --as alice")).contains("with other rows");
+        write("june.csv", rows);
+        network.succeeds("pay alice 1000 --as carol");
+        assertThat(network.fails("pay @june.csv --as alice")).contains("very same rows");
+        network.succeeds("pay @june.csv --as alice --as-well");
+        assertThat(network.succeeds("balance bob")).contains("3,000 credits");
+    }
+
+    @Test
+    void aRunThatIsKilledTwicePaysEachRowOnce() throws Exception {
+        int rows = 8_000;
+        network.succeeds("roster issue alice 99000 --as operator0");
+        network.succeeds("roster approve 0 --as operator1");
+        network.succeeds("roster approve 0 --as operator2");
+        network.succeeds("roster enact 0 --as operator0");
+        write("big.csv", "account,credits\n" + "1-95,1\n".repeat(rows));
+
+        killOnceReceiptsExceed(100_000);
+        write("other.csv", "account,credits\n1-95,1");
+        assertThat(network.fails("pay @other.csv --as alice")).contains("big.csv is unfinished");
+        network.succeeds("pay carol 7 --as alice");
+        killOnceReceiptsExceed(2_000_000);
+
+        assertThat(network.succeeds("pay @big.csv --as alice --timeout 300"))
+                .contains("begun before", "8,000 of 8,000 rows done");
+        assertThat(network.succeeds("balance bob")).contains("9,000 credits");
+        assertThat(network.succeeds("balance alice")).contains("91,993 credits");
+    }
+
+    private void killOnceReceiptsExceed(long bytes) throws Exception {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Commons.class.getName()));
+        command.addAll(network.arguments("pay @big.csv --as alice --timeout 300"));
+        Process run = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        Path receipts = RunFolder.of(network.wallet(), Path.of("big.csv")).receiptsFile();
+        while (run.isAlive() && receipts.toFile().length() <= bytes) {
+            Thread.sleep(5);
+        }
+        assertThat(run.isAlive()).isTrue();
+        run.destroyForcibly().waitFor();
+    }
+
+    @Test
+    void membersAreEnrolledOnceAndAStatementSpansPages() throws IOException {
+        List<String> keys = Stream.generate(
+                        () -> SigningKey.generate().publicKey().toString())
+                .limit(45)
+                .toList();
+        write("twice.csv", "key\n" + keys.get(0) + "\n" + keys.get(0));
+        assertThat(network.fails("enrol @twice.csv --as steward")).contains("line 3: an earlier row has the same key");
+        write("new.csv", "key\n" + String.join("\n", keys));
+        assertThat(network.fails("enrol @new.csv --as alice")).contains("only a steward");
+        network.succeeds("enrol @new.csv --as steward");
+        RunFolder run = RunFolder.of(network.wallet(), Path.of("new.csv"));
+        Files.delete(run.receiptsFile());
+        network.succeeds("enrol @new.csv --as steward");
+
+        String account = Files.readAllLines(run.resultsFile()).getLast().split(",", -1)[1];
+        assertThat(network.succeeds("account " + account)).contains(keys.getLast());
+        network.succeeds("pay steward 30 --as bob");
+        network.fails("pay bob 5000 --as steward");
+        network.succeeds("pay bob 4 --as steward");
+
+        List<String> statement = network.succeeds("statement steward").lines().toList();
+        assertThat(statement).hasSize(1 + keys.size() + 3);
+        assertThat(statement.get(1)).startsWith("48,").contains(",1-95,-4,");
+        assertThat(statement.get(2)).contains(",1-95,0,", "NOT done");
+        assertThat(statement.get(3)).contains(",30,");
+        assertThat(network.succeeds("statement steward --after 46").lines()).hasSize(3);
+    }
+
+    private void write(String name, String text) throws IOException {
+        Files.writeString(network.folder.resolve(name), text);
+    }
+}

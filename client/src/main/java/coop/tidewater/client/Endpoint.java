@@ -1,0 +1,104 @@
+package coop.tidewater.client;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Where a node serves its clients, and whether over TLS. Answers are verified either way; TLS only keeps those on the
+ * way from reading along.
+ *
+ * @param tls says whose certificates are trusted
+ */
+public record Endpoint(String host, int port, Optional<SSLContext> tls) {
+    private static final int HTTP_PORT = 80;
+    private static final int HTTPS_PORT = 443;
+    private static final int MAX_PORT = 65_535;
+
+    public static Endpoint plain(InetSocketAddress address) {
+        return new Endpoint(address.getHostString(), address.getPort(), Optional.empty());
+    }
+
+    /** From {@code host:port}, or an http or https URL. It trusts the authorities that the JVM does. */
+    public static Endpoint parse(String text) {
+        return parse(text, Optional.empty());
+    }
+
+    /** @param trusted a PEM file of the only certificates to trust */
+    public static Endpoint parse(String text, Optional<Path> trusted) {
+        var form = Pattern.compile("(https?://)?(\\[[\\p{XDigit}:.]+]|[\\w.-]+)(?::(\\d{1,5}))?/?")
+                .matcher(text);
+        if (!form.matches() || (form.group(1) == null && form.group(3) == null)) {
+            throw new IllegalArgumentException(text + " is neither host:port nor a URL such as https://host:port");
+        }
+        boolean isSecure = text.startsWith("https://");
+        int usualPort = isSecure ? HTTPS_PORT : HTTP_PORT;
+        int port = form.group(3) == null ? usualPort : Integer.parseInt(form.group(3));
+        if (port < 1 || port > MAX_PORT) {
+            throw new IllegalArgumentException("the port of " + text + " is not from 1 to " + MAX_PORT);
+        }
+        String host = form.group(2).replaceAll("[\\[\\]]", "");
+        return new Endpoint(host, port, isSecure ? Optional.of(trusting(trusted)) : Optional.empty());
+    }
+
+    private static SSLContext trusting(Optional<Path> trusted) {
+        try {
+            if (trusted.isEmpty()) {
+                return SSLContext.getDefault();
+            }
+            var store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            try (var pem = Files.newInputStream(trusted.get())) {
+                for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                    store.setCertificateEntry("trusted-" + store.size(), certificate);
+                }
+            }
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            var context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException(
+                    "cannot read the certificates to trust"
+                            + trusted.map(file -> " in " + file).orElse("") + ": " + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** An engine that also checks that the certificate names the host. */
+    Optional<SSLEngine> newEngine() {
+        return tls.map(context -> {
+            SSLEngine engine = context.createSSLEngine(host, port);
+            engine.setUseClientMode(true);
+            SSLParameters parameters = engine.getSSLParameters();
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+            engine.setSSLParameters(parameters);
+            return engine;
+        });
+    }
+
+    String authority() {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+
+    URI uri(String path) {
+        return URI.create((tls.isPresent() ? "https://" : "http://") + authority() + path);
+    }
+
+    @Override
+    public String toString() {
+        return (tls.isPresent() ? "https://" : "") + authority();
+    }
+}

@@ -1,0 +1,72 @@
+groups:
+  - name: commons
+    rules:
+      - alert: CommonsNodeDown
+        expr: up{job="commons"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The node does not answer. Look at its log, and run 'commons doctor'."
+
+      - alert: CommonsNodeHalted
+        expr: commons_halted == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The node has halted. Its log and 'commons status' say why. Keep the data folder."
+
+      - alert: CommonsNodeNotServing
+        expr: commons_serving == 0 and commons_halted == 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The node is still catching up, or has no seat. 'commons status' says what it waits for."
+
+      - alert: CommonsNoNewBlocks
+        expr: changes(commons_certified_height[2m]) == 0 and commons_serving == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing is being ordered. This node is cut off, or a third of the nodes are down."
+
+      - alert: CommonsTooFewPeers
+        expr: 3 * (commons_peers + 1) <= 2 * commons_roster_size
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The node reaches too few others to order anything. Check the firewall and the uplink."
+
+      - alert: CommonsDiskNearlyFull
+        expr: commons_disk_free_bytes < 5e9
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The node will pause when the disk is full. Make room, or lower the setting 'history'."
+
+      - alert: CommonsNodeLags
+        expr: commons_network_height - commons_certified_height > 100
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "The node does not keep up. The dashboard's backlogs show with what."
+
+      - alert: CommonsReceiptsAreSlow
+        expr: histogram_quantile(0.99, rate(commons_api_receipt_wait_seconds_bucket[5m])) > 5
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "One member in a hundred waits more than five seconds."
+
+      - alert: CommonsClockIsOff
+        expr: abs(timestamp(commons_block_time_seconds) - commons_block_time_seconds) > 30 and changes(commons_certified_height[2m]) > 0 and commons_serving == 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "Prometheus's machine and the network disagree about the time. Turn on NTP."
+
+      - alert: CommonsShortOfMemory
+        expr: rate(jvm_gc_seconds_total[5m]) > 0.25
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "The node spends a quarter of its time collecting garbage. Raise -Xmx."

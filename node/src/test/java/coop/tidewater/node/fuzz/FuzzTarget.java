@@ -1,0 +1,236 @@
+package coop.tidewater.node.fuzz;
+
+import static coop.tidewater.node.fuzz.Specimens.GENESIS;
+import static coop.tidewater.node.fuzz.Specimens.NETWORK;
+import static coop.tidewater.node.fuzz.Specimens.bytesOf;
+
+import com.sun.management.ThreadMXBean;
+import coop.tidewater.client.EvidenceFile;
+import coop.tidewater.client.Lineage;
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.ledger.state.PostPage;
+import coop.tidewater.node.api.JsonFuzzing;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.log.LogFuzzing;
+import coop.tidewater.node.net.HelloFuzzing;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Everything that reads bytes from a peer, a client, a node or a disk. Whatever the bytes, it may fail only in the way that
+ * its callers handle, it allocates in proportion to the input, and what it accepts it writes back the same.
+ */
+enum FuzzTarget {
+    PEER_HELLO(HelloFuzzing::seeds, HelloFuzzing::read),
+    PEER_MESSAGE(Specimens::messages, FuzzTarget::message),
+    EVENT(
+            () -> Specimens.events().stream().map(event -> bytesOf(event::encode)),
+            input -> canonical(input, in -> Event.decode(in, NETWORK), Event::encode)),
+    EVENT_ITEM(Specimens::items, FuzzTarget::item),
+    BLOCK_BODY(Specimens::blockBodies, FuzzTarget::blockBody),
+    SNAPSHOT_PIECE(Restorations::pieces, Restorations::offer),
+    CLIENT_REQUESTS(Specimens::requests, FuzzTarget::requests),
+    CLIENT_JSON(JsonFuzzing::seeds, JsonFuzzing::read),
+    NODE_FRAMES(Specimens::frames, FuzzTarget::frames),
+    RECEIPT_FILE(() -> Specimens.vectors("receiptFiles"), FuzzTarget::receiptFile),
+    EVIDENCE_FILE(
+            () -> Specimens.evidence().stream()
+                    .map(lie -> new EvidenceFile(new Lineage(GENESIS, List.of()), lie).bytes()),
+            FuzzTarget::evidenceFile),
+    STORED_RECORD(Specimens::records, FuzzTarget::storedRecord),
+    EVENT_LOG(() -> LogFuzzing.seeds(Specimens.events()), input -> LogFuzzing.read(input, NETWORK));
+
+    private static final long FREE_ALLOCATION_BYTES = 1 << 20;
+    private static final long ALLOCATION_PER_INPUT_BYTE = 512;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final Supplier<Stream<byte[]>> seeds;
+    private final Consumer<byte[]> reader;
+
+    FuzzTarget(Supplier<Stream<byte[]>> seeds, Consumer<byte[]> reader) {
+        this.seeds = seeds;
+        this.reader = reader;
+    }
+
+    List<byte[]> seeds() {
+        return seeds.get().toList();
+    }
+
+    /** Says whether the input was read to the end. It throws if a rule is broken. */
+    boolean check(byte[] input) {
+        long limit = FREE_ALLOCATION_BYTES + ALLOCATION_PER_INPUT_BYTE * input.length;
+        long before = THREADS.getCurrentThreadAllocatedBytes();
+        boolean wasRead = read(input);
+        if (THREADS.getCurrentThreadAllocatedBytes() - before > limit) {
+            // That may have been the loading of classes, which happens once.
+            before = THREADS.getCurrentThreadAllocatedBytes();
+            read(input);
+            long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
+            if (allocated > limit) {
+                throw new AssertionError(input.length + " bytes of input cost " + allocated + " of memory");
+            }
+        }
+        return wasRead;
+    }
+
+    private boolean read(byte[] input) {
+        try {
+            reader.accept(input);
+            return true;
+        } catch (MalformedException | UnprovedException rejected) {
+            return false;
+        }
+    }
+
+    /** A message is neither signed nor hashed as it is sent, so it may have several spellings. A node's own must be stable. */
+    private static void message(byte[] input) {
+        Message message = Decoder.whole(input, in -> Message.decode(in, NETWORK));
+        try {
+            canonical(bytesOf(message::encode), in -> Message.decode(in, NETWORK), Message::encode);
+        } catch (MalformedException e) {
+            throw new AssertionError("a message was accepted that cannot be passed on", e);
+        }
+        if (message instanceof Message.Request request) {
+            bytesOf(request.answerFrom(Specimens.LEDGER)::encode);
+        }
+    }
+
+    private static void item(byte[] input) {
+        try {
+            CheckedItem.of(new Item(input), NETWORK, GENESIS.roster());
+        } catch (MalformedException e) {
+            throw new AssertionError("every item must get a verdict", e);
+        }
+        if (ForkProof.isOne(new Item(input))) {
+            canonical(input, ForkProof::decode, ForkProof::encode);
+            return;
+        }
+        // An action keeps its bytes, so it is built again from its parts.
+        Action action = Action.of(input);
+        var signature = Signature.of(Arrays.copyOfRange(input, input.length - Signature.BYTES, input.length));
+        if (action.isFor(NETWORK)) {
+            same(
+                    input,
+                    Action.create(
+                                    NETWORK,
+                                    action.signer(),
+                                    action.key(),
+                                    action.number(),
+                                    action.expiryMillis(),
+                                    action.operation(),
+                                    _ -> signature)
+                            .bytes());
+        }
+    }
+
+    private static void blockBody(byte[] input) {
+        BlockBody body = canonical(input, BlockBody::decode, BlockBody::encode);
+        body.actionsTree().root();
+        body.evidence().forEach(evidence -> evidence.holds(NETWORK, GENESIS.roster()));
+    }
+
+    private static void requests(byte[] input) {
+        List<Request.Tagged> requests = Request.Tagged.decodeAll(input);
+        same(input, bytesOf(out -> requests.forEach(request -> request.encode(out))));
+        if (!requests.isEmpty()) {
+            switch (requests.getFirst().request()) {
+                case Request.Read read -> Specimens.LEDGER.read(read.query());
+                case Request.FetchReceipt fetch -> Specimens.LEDGER.receipt(fetch.actionId());
+                case Request.StateHashAt at -> Specimens.LEDGER.stateHashAt(at.position());
+                case Request.Blocks blocks -> Specimens.LEDGER.blocks(blocks.fromHeight(), 1 << 10);
+                case Request.Submit submit ->
+                    Specimens.LEDGER.standing(Action.of(submit.action().bytes()));
+                default -> {}
+            }
+        }
+    }
+
+    private static void frames(byte[] input) {
+        var frames = new ArrayList<Frame>();
+        Anchor anchor = null;
+        for (var in = new Decoder(input); in.remaining() > 0; ) {
+            frames.add(Frame.decode(in, anchor));
+            anchor = frames.getLast() instanceof Frame.At at ? at.anchor() : anchor;
+        }
+        same(input, bytesOf(out -> frames.forEach(frame -> frame.encode(out))));
+        if (!frames.isEmpty() && frames.getLast() instanceof Frame.Reply reply) {
+            switch (reply.response()) {
+                case Response.Value value ->
+                    Specimens.QUERIES.forEach(
+                            query -> unlessRejected(() -> value.answer().open(query)));
+                case Response.Receipted receipted -> receipted.receipt().holds(NETWORK, GENESIS.roster());
+                default -> {}
+            }
+        }
+    }
+
+    private static void receiptFile(byte[] input) {
+        ReceiptFile file = ReceiptFile.fromBytes(input);
+        same(input, file.bytes());
+        unlessRejected(() -> file.verify(NETWORK));
+    }
+
+    private static void evidenceFile(byte[] input) {
+        EvidenceFile file = EvidenceFile.fromBytes(input);
+        same(input, file.bytes());
+        unlessRejected(() -> file.verify(NETWORK));
+    }
+
+    private static void storedRecord(byte[] input) {
+        unlessRejected(() -> canonical(input, Account::decode, Account::encode));
+        unlessRejected(() -> canonical(input, Space::decode, Space::encode));
+        unlessRejected(() -> canonical(input, Post::decode, Post::encode));
+        unlessRejected(() -> canonical(input, PostPage::decode, PostPage::encode));
+        unlessRejected(() -> canonical(input, Governance::decode, Governance::encode));
+        unlessRejected(() -> canonical(input, Anchor::decode, Anchor::encode));
+        unlessRejected(() -> canonical(input, Genesis::decode, Genesis::encode));
+    }
+
+    private static <T> T canonical(byte[] input, Function<Decoder, T> decode, BiConsumer<T, Encoder> encode) {
+        T value = Decoder.whole(input, decode);
+        same(input, bytesOf(out -> encode.accept(value, out)));
+        return value;
+    }
+
+    private static void same(byte[] input, byte[] output) {
+        if (!Arrays.equals(input, output)) {
+            throw new AssertionError("it is written back as " + HexFormat.of().formatHex(output));
+        }
+    }
+
+    private static void unlessRejected(Runnable step) {
+        try {
+            step.run();
+        } catch (MalformedException | UnprovedException rejected) {
+            // The next step may still take the input.
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package coop.tidewater.node.fuzz;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.store.MemoryStore;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** For each piece of a snapshot, a ledger that is being restored and waits for just that piece. */
+final class Restorations {
+    private record Waiting(Ledger ledger, PieceId id, byte[] genuine) {}
+
+    private static final List<Waiting> ALL = IntStream.iterate(0, piecesHeld -> piecesHeld + 1)
+            .mapToObj(Restorations::after)
+            .takeWhile(Optional::isPresent)
+            .flatMap(Optional::stream)
+            .toList();
+
+    private Restorations() {}
+
+    static Stream<byte[]> pieces() {
+        if (!ALL.stream()
+                .map(waiting -> waiting.id().kind())
+                .distinct()
+                .sorted()
+                .toList()
+                .equals(List.of(PieceId.Kind.values()))) {
+            throw new AssertionError("some kind of piece is not fuzzed");
+        }
+        return ALL.stream().map(Waiting::genuine);
+    }
+
+    static void offer(byte[] input) {
+        for (Waiting waiting : ALL) {
+            if (!Arrays.equals(input, waiting.genuine())
+                    && waiting.ledger().take(waiting.id(), input) != Delivery.FORGED) {
+                throw new AssertionError("a false piece was not seen to be false: " + waiting.id());
+            }
+        }
+    }
+
+    private static Optional<Waiting> after(int piecesHeld) {
+        Ledger donor = Specimens.LEDGER;
+        Ledger ledger = Ledger.open(donor.genesis(), new MemoryStore());
+        ledger.restore(donor.snapshots().getFirst(), List.of());
+        var wanted = new ArrayDeque<>(ledger.takeShortfall().pieces());
+        for (int i = 0; i < piecesHeld; i++) {
+            PieceId id = wanted.remove();
+            ledger.take(id, donor.piece(id).orElseThrow());
+            wanted.addAll(ledger.takeShortfall().pieces());
+        }
+        return Optional.ofNullable(wanted.peek())
+                .map(id -> new Waiting(ledger, id, donor.piece(id).orElseThrow()));
+    }
+}

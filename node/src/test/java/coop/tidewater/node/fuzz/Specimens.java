@@ -1,0 +1,220 @@
+package coop.tidewater.node.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.state.PostPage;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Vouch;
+import coop.tidewater.node.core.Want;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Valid inputs for the fuzzer to start from: the protocol's vectors, and what a small ledger gives. */
+final class Specimens {
+    private static final JsonNode VECTORS = JsonMapper.shared().readTree(Path.of("../docs/vectors.json"));
+    private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
+    private static final BlsSignature NO_SIGNATURE = BlsSignature.of(new byte[BlsSignature.BYTES]);
+
+    static final Genesis GENESIS = Genesis.fromBytes(hex(VECTORS.get("genesis")));
+    static final Hash NETWORK = GENESIS.hash();
+    static final Ledger LEDGER = smallLedger();
+    static final List<Query<?>> QUERIES = List.of(
+            new Query.OfAccount(0),
+            new Query.OfSpace(0),
+            new Query.OfPost(0),
+            new Query.OfNewestPost(0),
+            new Query.OfGovernance());
+
+    private static final EpochChange EPOCH_CHANGE = Decoder.whole(hex(VECTORS.get("epochChange")), EpochChange::decode);
+
+    private Specimens() {}
+
+    /** Some of them are bad on purpose. */
+    static Stream<byte[]> vectors(String group) {
+        return VECTORS.get(group).valueStream().map(vector -> hex(vector.get("given")));
+    }
+
+    static Stream<byte[]> items() {
+        return Stream.concat(vectors("actions"), Stream.of(fork().toItem().bytes()));
+    }
+
+    static List<Event> events() {
+        Event first = event(new Slot(0, 0, 0), List.of(), 1);
+        Event other = event(new Slot(3, 0, 0), List.of(), 2);
+        return List.of(first, other, event(new Slot(3, 9, 0), List.of(other.ref(), first.ref()), 3));
+    }
+
+    static Stream<byte[]> messages() {
+        Event event = events().getLast();
+        var piece = PieceId.manifestOf(LEDGER.certified().header());
+        return Stream.of(
+                        Sketch.bare(event),
+                        Sketch.whole(event),
+                        Vouch.of(0, events().stream().map(Event::ref).toList()),
+                        new Message.Pull(0, List.of(Want.any(5), Want.exactly(event.ref()))),
+                        new Message.Status(
+                                0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), 1),
+                        new Message.Echo(1),
+                        new Message.Parcel(1, event.payload().items()),
+                        new Message.Declined(1),
+                        new Message.Share(2, 1, NO_SIGNATURE),
+                        new Message.Fetch(1, 1, 8),
+                        new Message.Blocks(blocks()),
+                        new Message.AskOffer(),
+                        new Message.AskOffer().answerFrom(LEDGER),
+                        new Message.AskEpochs(0),
+                        new Message.Epochs(List.of(EPOCH_CHANGE)),
+                        new Message.AskPiece(piece),
+                        new Message.AskPiece(new PieceId(PieceId.Kind.POSTS, 0, Hash.ZERO)),
+                        new Message.AskPiece(piece).answerFrom(LEDGER))
+                .map(message -> bytesOf(message::encode));
+    }
+
+    static Stream<byte[]> requests() {
+        return Stream.concat(
+                        QUERIES.stream().map(query -> new Request.Read(query, 3)),
+                        Stream.of(
+                                new Request.Submit(payment(NETWORK).toItem()),
+                                new Request.FetchReceipt(Hash.ZERO),
+                                new Request.StateHashAt(1),
+                                new Request.Blocks(1),
+                                new Request.Status()))
+                .map(request -> bytesOf(new Request.Tagged(1, request)::encode));
+    }
+
+    static Stream<byte[]> frames() {
+        var status = new NodeStatus(1, NodeStatus.Phase.SERVING, "reason", 3, 9, 40);
+        Stream<Response> responses = Stream.concat(
+                QUERIES.stream().map(query -> new Response.Value(LEDGER.read(query))),
+                Stream.of(
+                        new Response.Receipted(
+                                LEDGER.receipt(payment(LEDGER.genesis().hash()).id())
+                                        .orElseThrow()),
+                        new Response.Closed(LEDGER.read(QUERIES.getFirst())),
+                        new Response.Blocks(blocks()),
+                        new Response.StateHash(Hash.ZERO),
+                        new Response.Status(NETWORK, status, 0, 1, 2, 3),
+                        new Problem(Problem.Code.BEHIND, "detail")));
+        Stream<byte[]> replies = responses.map(response -> bytesOf(out -> {
+            new Frame.At(LEDGER.certified()).encode(out);
+            new Frame.Reply(1, response).encode(out);
+        }));
+        Stream<byte[]> rosters = Stream.of(new Frame.Founding(GENESIS), new Frame.NextEpoch(EPOCH_CHANGE))
+                .map(frame -> bytesOf(frame::encode));
+        return Stream.of(replies, rosters, vectors("answers")).flatMap(Function.identity());
+    }
+
+    static List<Evidence> evidence() {
+        Event event = events().getFirst();
+        return List.of(new Evidence.Fork(fork()), new Evidence.Forgery(event.signedHeader(), event.payload()));
+    }
+
+    static Stream<byte[]> blockBodies() {
+        return Stream.of(blocks().getFirst().body(), new BlockBody(evidence(), List.of()).bytes());
+    }
+
+    static Stream<byte[]> records() {
+        Stream<byte[]> leaves = QUERIES.stream()
+                .flatMap(query -> LEDGER.read(query).proof().leaves().stream())
+                .map(StateProof.Leaf::record);
+        Post post = Decoder.whole(
+                LEDGER.read(new Query.OfPost(0)).proof().leaves().getFirst().record(), Post::decode);
+        PostPage page = PostPage.EMPTY.with(new TreeMap<>(Map.of(0L, post)));
+        return Stream.concat(
+                leaves, Stream.of(bytesOf(page::encode), bytesOf(LEDGER.certified()::encode), GENESIS.bytes()));
+    }
+
+    static byte[] bytesOf(Consumer<Encoder> encode) {
+        var out = new Encoder();
+        encode.accept(out);
+        return out.toBytes();
+    }
+
+    private static List<Block> blocks() {
+        return LEDGER.blocks(1, 1 << 20);
+    }
+
+    private static ForkProof fork() {
+        var slot = new Slot(0, 0, 0);
+        return new ForkProof(
+                event(slot, List.of(), 1).signedHeader(),
+                event(slot, List.of(), 2).signedHeader());
+    }
+
+    private static Event event(Slot slot, List<EventRef> parents, long timeMillis) {
+        Payload payload = Payload.of(List.of(payment(NETWORK).toItem()));
+        return Event.create(NETWORK, 0, slot, parents, timeMillis, payload, hash -> KEY.sign(hash.bytes()));
+    }
+
+    private static Action payment(Hash network) {
+        return Action.sign(network, 0, KEY, 3, new Operation.Transfer(1, 5));
+    }
+
+    private static Ledger smallLedger() {
+        var store = new MemoryStore();
+        Genesis genesis;
+        try (Founding founding = Founding.inStore(store, 1)) {
+            long member = founding.addAccount(Account.member(KEY.publicKey(), 0, 100));
+            long space = founding.addSpace("square", true);
+            founding.grant(member, space, Role.ADMIN);
+            founding.addPost(space, member, "hello".getBytes(UTF_8));
+            genesis = founding.finish("fuzz", GENESIS.roster(), Genesis.Discipline.STANDARD);
+        }
+        Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
+        var event = new CheckedEvent(Hash.ZERO, 0, List.of(payment(genesis.hash())), List.of());
+        BlockHeader header = ledger.apply(0, 0, 2, List.of(event)).orElseThrow().header();
+        ledger.certify(new CertifiedHeader(header, new Certificate(BitSet.valueOf(new byte[] {7}), NO_SIGNATURE)));
+        return ledger;
+    }
+
+    private static byte[] hex(JsonNode text) {
+        return HexFormat.of().parseHex(text.asString());
+    }
+}
