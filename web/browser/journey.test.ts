@@ -1,4 +1,5 @@
 /** A new member's first day, under load: when all is well, when their node dies, and when it lies. */
+import { readFileSync } from "node:fs";
 import { type Browser, expect } from "@playwright/test";
 import { parseAccountName } from "../src/index.ts";
 import { Crowd } from "./crowd.ts";
@@ -18,6 +19,7 @@ async function firstDay(browser: Browser, network: Network, nodes?: string[]): P
   const account = await dana.page.getByTestId("account").innerText();
   await expect(steward.log).toContainText(`Their account is ${account}`);
   await steward.page.close();
+  expect(readFileSync(await dana.download("Download my key"), "utf8")).toContain(`account = ${account}`);
 
   await network.commons("pay", account, "100", "--as", "alice");
   await expect(dana.balance).toHaveText("100 credits");

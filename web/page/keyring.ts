@@ -24,6 +24,9 @@ export class Keyring {
       throw new Error("Another tab has put a different key in this browser. Reload this page.");
     }
     this.shelf.set("key", formatKeyFile(file));
+    // A backup from before enrolment lacks the account's number, which nothing can find from the key alone.
+    this.shelf.remove("backed-up");
+    this.isBackedUp.value = false;
     this.held.value = file;
     navigator.storage?.persist?.();
   }

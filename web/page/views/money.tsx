@@ -15,7 +15,7 @@ export function Money({ session, keyring }: { session: Session; keyring: Keyring
       <div>
         <Balance session={session} />
         {!keyring.isBackedUp.value && (
-          <Card title="Back up your key">
+          <Card title="Back up your key with your account's number">
             <Backup keyring={keyring} />
           </Card>
         )}
