@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
@@ -64,6 +65,14 @@ class OperatorsTest {
         start(3);
         stop(2);
         succeeds("coop0", "pay bob 2 --as steward --timeout 120 --receipt @new --node " + api(5));
+        start(2);
+
+        // An empty disk knows only the genesis roster, of which no node is left with both its key and its address.
+        stop(4);
+        Folders.delete(nodeOf(4).data());
+        start(4);
+        assertThat(succeeds("coop0", "balance bob --timeout 120 --node " + api(4)))
+                .contains("28 credits");
 
         assertThat(succeeds("stranger", "verify @old --network " + network)).contains("pays 25 credits", "of 4 nodes");
         assertThat(succeeds("stranger", "verify @new --network " + network)).contains("pays 2 credits");
