@@ -25,5 +25,5 @@ interval to replay, 8.2 and 7.5 s. The machine's load was over 100, and the page
 Full-sized bodies and a cold cache have not been run.
 
 `NaiveTwinTest` cuts the power of a simulated disk at random, while certificates and the disk lag. RocksDB itself has been
-tested here only against a process that dies, not against lost writes. Blocks are not pruned yet, so an erased post's body
+tested here only against a process that dies, not against lost writes. Until it is pruned (062), an erased post's body
 stays in the block that carried it.

@@ -9,12 +9,15 @@ import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Space;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +27,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -183,6 +189,28 @@ class SnapshotTest {
                 .hasSize(Shelf.SNAPSHOTS);
         assertThat(ledger.stateHashAt(1)).isEmpty();
         assertHoldsEverything(ledger);
+    }
+
+    @Test
+    @Tag("long")
+    @Timeout(120)
+    void pruningGivesTheSpaceBackEvenUnderASnapshot(@TempDir Path folder) throws InterruptedException {
+        int megabytes = 500;
+        try (RocksStore store = RocksStore.open(folder);
+                Store.View _ = store.view()) {
+            for (int height = 1; height <= megabytes; height++) {
+                store.write(List.of(Run.of(Table.BLOCK_BODIES, height, new byte[1_000_000])));
+            }
+            // Files can go only once RocksDB has moved them down a level, which it does in its own time.
+            while (Stream.of(folder.toFile().listFiles())
+                            .mapToLong(File::length)
+                            .sum()
+                    > megabytes * 600_000L) {
+                store.forgetBelow(Table.BLOCK_BODIES, megabytes - 10);
+                Thread.sleep(100);
+            }
+            assertThat(store.get(Table.BLOCK_BODIES, megabytes - 10)).isPresent();
+        }
     }
 
     private Ledger open(MemoryStore store) {

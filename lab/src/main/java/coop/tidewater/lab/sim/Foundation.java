@@ -45,9 +45,11 @@ record Foundation(
         var roster = new Roster(
                 0,
                 IntStream.range(0, plan.nodes()).mapToObj(CheapNotary::seatOf).toList());
-        return plan.isRealistic()
-                ? real(plan.population(), roster, Upkeep.random(new SplittableRandom(~plan.seed())))
-                : standIn(roster);
+        return plan.isRealistic() ? real(plan.population(), roster, upkeepOf(plan.seed())) : standIn(roster);
+    }
+
+    static Upkeep upkeepOf(long seed) {
+        return Upkeep.random(new SplittableRandom(~seed));
     }
 
     private static Foundation standIn(Roster roster) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
@@ -89,6 +90,29 @@ class ComingBackTest {
         assertThat(result.violations()).isEmpty();
         assertThat(eventsSentBack).isPositive();
         assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+    }
+
+    @Test
+    void aSnapshotThatThePeersHaveDroppedIsReplacedByANewerOne() {
+        long seed = LongStream.iterate(1, next -> next + 1)
+                .filter(any -> Foundation.upkeepOf(any).blocksPerCheckpoint() == 1)
+                .findFirst()
+                .orElseThrow();
+        var withholder = new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (!(message instanceof Message.Piece piece && piece.id().kind() == PieceId.Kind.SPACES)) {
+                    links.pass(peer, message);
+                }
+            }
+        };
+        Result result = new Script(4, seed)
+                .during(3, 4, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.EMPTY))
+                .during(3, 25, new Trouble.Lie(List.of(0, 1, 2), _ -> withholder))
+                .run(26);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.SNAPSHOTS_REPLACED)).isPositive();
     }
 
     private Result runWatchedBy(Function<Insider, Middleman> watcher) {

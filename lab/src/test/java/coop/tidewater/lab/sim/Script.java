@@ -22,9 +22,15 @@ final class Script {
             """;
 
     private final int nodes;
+    private final long seed;
     private final List<Plan.Spell> spells = new ArrayList<>();
 
     Script(int nodes) {
+        this(nodes, 1);
+    }
+
+    Script(int nodes, long seed) {
+        this.seed = seed;
         this.nodes = nodes;
     }
 
@@ -40,7 +46,7 @@ final class Script {
     Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
         var population = new Population(Workload.parse(WORKLOAD.formatted(seconds)), nodes);
         var plan = new Plan(
-                1, population, Rules.STANDARD, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0);
+                seed, population, Rules.STANDARD, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0);
         return Simulation.run(plan, 1, onlooker);
     }
 }

@@ -150,7 +150,7 @@ final class Epoch implements Intake.Listener {
     }
 
     void receive(int peer, Sketch sketch) {
-        if (sketch.epoch() == roster.epoch()) {
+        if (sketch.epoch() == roster.epoch() && !chain.isSuspended()) {
             intake.receive(peer, sketch);
         }
     }
