@@ -25,6 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class Vouching {
     /** A node that had to step in stays for this long, so that liars cannot make it start and stop at will. */
     private static final int DUTY_MILLIS = 3_000;
+    /**
+     * An event with too few vouchers counts this much, and one with enough takes one off. It takes three in a short time
+     * to make a node step in. If one did, a busy network would check everything, and so stay too busy to vouch in time.
+     */
+    private static final int SHORTFALL_WEIGHT = 4;
+
+    private static final int MAX_SHORTFALLS = 4 * SHORTFALL_WEIGHT;
 
     /** A vouch for events that have not all arrived is kept this long. */
     private static final int MAX_WAIT_MILLIS = 1_000;
@@ -61,6 +68,7 @@ final class Vouching {
     private final BitSet relieved = new BitSet();
 
     private final long[] neededMillis;
+    private final int[] shortfalls;
     private @Nullable EventRef newestOwn;
 
     Vouching(Epoch.Parts parts) {
@@ -75,6 +83,8 @@ final class Vouching {
                 Stream.<List<Case>>generate(ArrayList::new).limit(roster.size()).toList();
         this.waitingByVoucher = new int[roster.size()];
         this.neededMillis = new long[roster.size()];
+        this.shortfalls = new int[roster.size()];
+        Arrays.fill(shortfalls, MAX_SHORTFALLS);
         Arrays.fill(neededMillis, Long.MIN_VALUE / 2);
     }
 
@@ -200,7 +210,9 @@ final class Vouching {
                 ? vouchers.get(creator, self).cardinality()
                 : vouchers.cardinality()
                         - vouchers.get(Math.max(0, self), creator).cardinality();
-        if (!isShared || creator == self || before < Vouch.vouchersWanted(roster)) {
+        boolean isShort = before < Vouch.vouchersWanted(roster);
+        shortfalls[creator] = Math.clamp(shortfalls[creator] + (isShort ? SHORTFALL_WEIGHT : -1), 0, MAX_SHORTFALLS);
+        if (!isShared || creator == self || (isShort && shortfalls[creator] > SHORTFALL_WEIGHT * 2)) {
             relieved.clear(creator);
             neededMillis[creator] = context.nowMillis();
         } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
