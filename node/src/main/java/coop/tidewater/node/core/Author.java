@@ -157,7 +157,12 @@ final class Author {
         } else if (outbox.uplink().isLagging() && isRoundStuck(now - highestRoundMillis)) {
             neededUntilMillis = now + NEEDED_FOR_MILLIS;
         }
-        return now >= neededUntilMillis && gate.isPassed() && outbox.uplink().isLagging();
+        return now >= neededUntilMillis && gate.isPassed() && outbox.uplink().isLagging() && othersAreEnough();
+    }
+
+    private boolean othersAreEnough() {
+        long lately = highestRound - 2;
+        return tips.countFrom(lately) - (round() >= lately ? 1 : 0) >= roster.supermajority();
     }
 
     private boolean isRoundStuck(long ageMillis) {

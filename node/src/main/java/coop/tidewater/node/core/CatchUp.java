@@ -69,6 +69,11 @@ final class CatchUp {
         return !chain.isSuspended() && lagBlocks() > MAX_ASKS;
     }
 
+    /** Roughly how far this node is behind an honest peer. */
+    long lagMillis() {
+        return (long) Math.ceil(Math.max(0, lagBlocks()) * chain.usualMillis());
+    }
+
     private long lagBlocks() {
         return honestHeight - chain.certified().height();
     }

@@ -23,6 +23,9 @@ final class Chain {
     /** Shares are taken this far beyond the newest certified block. */
     private static final int MAX_BLOCKS_AHEAD = 256;
 
+    private static final int USUAL_BLOCKS = 8;
+    private static final int MAX_USUAL_MILLIS = 1_000;
+
     /** A block on its way. */
     private static final class Pending {
         final long beganMillis;
@@ -62,6 +65,8 @@ final class Chain {
 
     private BlockHeader certified;
     private Roster roster;
+    private double usualActions;
+    private double usualMillis = 1;
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
     private boolean hasDiverged;
@@ -88,6 +93,16 @@ final class Chain {
     /** The newest certified round of the current epoch, or -1. */
     long certifiedRound() {
         return certified.nextRound() - 1;
+    }
+
+    /** How many actions a recent block has held. */
+    double usualActions() {
+        return usualActions;
+    }
+
+    /** How long a recent block has taken. */
+    double usualMillis() {
+        return usualMillis;
     }
 
     long certifiedMillis() {
@@ -258,6 +273,9 @@ final class Chain {
             return false;
         }
         context.effects().certify(proof);
+        usualActions += (proof.header().actionCount() - usualActions) / USUAL_BLOCKS;
+        long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, MAX_USUAL_MILLIS);
+        usualMillis += (tookMillis - usualMillis) / USUAL_BLOCKS;
         pending.removeFirst();
         moveTo(applied.header(), applied.nextRoster());
         return true;

@@ -22,8 +22,8 @@ final class Epoch implements Intake.Listener {
     /** A peer whose newest event is no more than this many rounds old is keeping up. */
     private static final int LIVELY_ROUNDS = 1;
 
-    /** With no certificate for this long, the network may be waiting for this node. */
-    private static final int NEEDED_AFTER_MILLIS = 4_000;
+    /** With no certificate anywhere for this long, the network may be waiting for this node. */
+    private static final int NEEDED_AFTER_MILLIS = 2_000;
 
     private static final int HEAVY_BLOCK_ACTIONS = 2_000;
 
@@ -149,6 +149,10 @@ final class Epoch implements Intake.Listener {
         }
     }
 
+    void sendStatus(int peer) {
+        gossip.sendStatus(peer);
+    }
+
     void receive(int peer, Sketch sketch) {
         if (sketch.epoch() == roster.epoch() && !chain.isSuspended()) {
             intake.receive(peer, sketch);
@@ -205,13 +209,13 @@ final class Epoch implements Intake.Listener {
         accusations.add(new Accusation(proof, context.nowMillis() + turn * ACCUSATION_TURN_MILLIS));
     }
 
-    long tick(boolean isCurrent) {
+    long tick(CatchUp catchUp) {
         long now = context.nowMillis();
         raiseFloor();
         while (!accusations.isEmpty() && accusations.peek().dueMillis() <= now) {
             outbox.cargo().add(accusations.remove().proof().toItem());
         }
-        long next = author == null ? Long.MAX_VALUE : author.tick(isCurrent);
+        long next = author == null ? Long.MAX_VALUE : author.tick(catchUp.isCurrent());
         handOverOrdered();
         if (graph.highestRound() > advancedRound) {
             advancedRound = graph.highestRound();
@@ -219,19 +223,21 @@ final class Epoch implements Intake.Listener {
         }
         long round = Math.max(graph.highestRound(), chain.certifiedRound());
         next = Math.min(next, outbox.tick(round, chain.certifiedRound(), isAuthoring(), this::isLively));
-        return Math.min(next, Math.min(intake.tick(isCurrent ? pullFromRound() : Long.MAX_VALUE), gossip.tick()));
+        return Math.min(next, Math.min(intake.tick(pullFromRound(catchUp)), gossip.tick()));
     }
 
     /**
      * Pulling a long absence's events at the peak would take more of the peers' links than they have. While they manage
      * without this node, it only keeps what it hears, and waits for the floor to pass the rest.
      */
-    private long pullFromRound() {
+    private long pullFromRound(CatchUp catchUp) {
+        if (!catchUp.isCurrent()) {
+            return Long.MAX_VALUE;
+        }
         boolean isFarBehind = graph.highestRound() < chain.certifiedRound() - context.depth() / 3;
-        boolean isNeeded = context.nowMillis() - chain.certifiedMillis() > NEEDED_AFTER_MILLIS;
-        return isFarBehind && !isNeeded && chain.certified().actionCount() >= HEAVY_BLOCK_ACTIONS
-                ? chain.certifiedRound() - 1
-                : 0;
+        boolean isNeeded =
+                catchUp.lagMillis() == 0 && context.nowMillis() - chain.certifiedMillis() > NEEDED_AFTER_MILLIS;
+        return isFarBehind && !isNeeded && chain.usualActions() >= HEAVY_BLOCK_ACTIONS ? chain.certifiedRound() - 1 : 0;
     }
 
     private void raiseFloor() {

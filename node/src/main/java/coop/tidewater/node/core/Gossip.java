@@ -31,6 +31,7 @@ final class Gossip {
     private final Hashgraph graph;
     private final Tips tips;
     private final Chain chain;
+    private final Uplink uplink;
     private final LongSupplier signedRound;
 
     /** Peers whose status for this epoch has arrived. */
@@ -46,6 +47,7 @@ final class Gossip {
         this.graph = parts.graph();
         this.tips = parts.tips();
         this.chain = parts.chain();
+        this.uplink = parts.outbox().uplink();
         this.signedRound = signedRound;
         this.statusTurn = context.random().nextInt(roster.size());
     }
@@ -54,6 +56,7 @@ final class Gossip {
     void push(Event own, @Nullable Vouch vouch) {
 
         int[] peers = context.peers().seated().stream()
+                .filter(peer -> !peer.isFarBehind)
                 .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                 .mapToInt(peer -> peer.id)
                 .toArray();
@@ -126,9 +129,14 @@ final class Gossip {
         if (served.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES) <= 0) {
             return false;
         }
-        served.spend(EVENT_OVERHEAD_BYTES
+        long bytes = EVENT_OVERHEAD_BYTES
                 + event.payload().sizeBytes()
-                + event.parents().size() * (isWhole ? 33L : 1L));
+                + event.parents().size() * (isWhole ? 33L : 1L);
+        // An event of a round that is long certified holds up nobody but the one who asks.
+        if (event.round() < chain.certifiedRound() - 1 && !uplink.spare(bytes)) {
+            return false;
+        }
+        served.spend(bytes);
         context.effects().send(peer, isWhole ? Sketch.whole(event) : Sketch.bare(event));
         context.tally().add(Mark.EVENTS_SERVED);
         return true;

@@ -10,6 +10,10 @@ final class Peer {
     final Allowance broughtForks = new Allowance();
 
     boolean isConnected;
+
+    /** As of its last claim. It has no use for new events yet. */
+    boolean isFarBehind;
+
     long roundTripMillis = ASSUMED_ROUND_TRIP_MILLIS;
 
     /** The certified height that it claims, or -1 if it has not said since it connected. */

@@ -83,7 +83,8 @@ final class Peers {
         return seated.size() + 1 >= roster.supermajority();
     }
 
-    void claims(int id, long certifiedHeight) {
+    void claims(int id, long certifiedHeight, long ownHeight) {
+        get(id).isFarBehind = ownHeight - certifiedHeight > 2L * CatchUp.MAX_CURRENT_LAG_BLOCKS;
         get(id).height = certifiedHeight;
     }
 

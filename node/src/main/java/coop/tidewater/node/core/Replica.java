@@ -29,6 +29,9 @@ public final class Replica {
     /** When ordered work waits longer than this for its certificate, more work would only lengthen the wait. */
     private static final int MAX_BACKLOG_MILLIS = 1_000;
 
+    /** A node that follows blocks from further back would get its receipts only after its clients had gone elsewhere. */
+    private static final int MAX_LAG_MILLIS = 3_000;
+
     private static final int MAX_SLEEP_MILLIS = 50;
 
     /** What an event takes on the wire beside its parents and its payload, roughly. */
@@ -47,6 +50,7 @@ public final class Replica {
     private final List<Event> logged;
 
     private Epoch epoch;
+    private boolean wasCurrent;
 
     /** Replays the event log, so effects begin at once. */
     public Replica(Start start, Settings settings, Notary notary, Clock clock, Effects effects) {
@@ -108,7 +112,8 @@ public final class Replica {
             case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
             case Message.Declined declined -> outbox.declined(peer, declined.number());
             case Message.Share share -> {
-                context.peers().claims(peer, share.certifiedHeight());
+                context.peers()
+                        .claims(peer, share.certifiedHeight(), chain.certified().height());
                 chain.receive(peer, share);
             }
             case Message.Request request -> supply.receive(peer, request);
@@ -124,7 +129,7 @@ public final class Replica {
 
     private void receiveStatus(int peer, Message.Status status) {
         context.effects().send(peer, new Message.Echo(status.sentMillis()));
-        context.peers().claims(peer, status.certifiedHeight());
+        context.peers().claims(peer, status.certifiedHeight(), chain.certified().height());
         epoch.receive(peer, status);
         if (chain.backlogMillis() > MAX_BACKLOG_MILLIS) {
             chain.resendShares(peer);
@@ -136,7 +141,7 @@ public final class Replica {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
-        if (!catchUp.isCurrent()) {
+        if (!catchUp.isCurrent() || catchUp.lagMillis() > MAX_LAG_MILLIS) {
             return context.peers().reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
         }
         long quietMillis = context.nowMillis() - Math.max(epoch.advancedMillis(), chain.certifiedMillis());
@@ -199,7 +204,12 @@ public final class Replica {
         leap.tick();
         catchUp.tick();
         pieces.tick(catchUp.isBusy());
-        long dueMillis = Math.min(epoch.tick(catchUp.isCurrent()), supply.tick());
+        if (catchUp.isCurrent() && !wasCurrent) {
+            // Peers that have stopped pushing to this node start again when they hear how close it is.
+            context.peers().seated().forEach(peer -> epoch.sendStatus(peer.id));
+        }
+        wasCurrent = catchUp.isCurrent();
+        long dueMillis = Math.min(epoch.tick(catchUp), supply.tick());
         return Math.min(dueMillis, context.nowMillis() + MAX_SLEEP_MILLIS);
     }
 

@@ -47,6 +47,7 @@ final class Uplink {
 
     private final Context context;
     private final Allowance payloadBytes = new Allowance();
+    private final Allowance oldEventBytes = new Allowance();
     private final Allowance parcelBytes = new Allowance();
     private final Rate ownBytes = new Rate();
     private final Rate networkBytes = new Rate();
@@ -121,6 +122,14 @@ final class Uplink {
                         SHARE_WITH_CATCH_UP - ownBytes.perSecond(context.nowMillis()) / bytesPerPeerPerSecond())
                 * Math.max(health, MIN_CATCH_UP_SHARE)
                 * linkBytesPerSecond;
+    }
+
+    /** Takes these bytes for old events, if there is room. */
+    boolean spare(long bytes) {
+        double perSecond = spareBytesPerSecond();
+        boolean hasRoom = oldEventBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis / 1000) > 0;
+        oldEventBytes.spend(hasRoom ? bytes : 0);
+        return hasRoom;
     }
 
     /** How much of its link the mean node's payload takes. */
