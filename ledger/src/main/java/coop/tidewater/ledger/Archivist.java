@@ -4,6 +4,8 @@ import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 
@@ -54,6 +56,9 @@ final class Archivist {
 
     private void advance(Receipts receipts, Chain.Link link, Batch withBlock, Runnable save) {
         index.add(receipts);
+        if (checkpoint.followsAGap(receipts.block().header())) {
+            index.addNumbers(BlockBody.of(new Block(receipts.block(), link.body())));
+        }
         state.certifyOldest(Anchor.of(receipts.block()), withBlock, sinceCheckpoint, save);
         bodyBytesSinceCheckpoint += link.body().length;
         if (isCheckpointDue()) {

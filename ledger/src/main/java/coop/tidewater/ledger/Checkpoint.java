@@ -5,6 +5,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.wire.Decoder;
@@ -17,6 +18,9 @@ import coop.tidewater.protocol.wire.Decoder;
  * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
  */
 record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
+    /** How long a member can count on getting an action's receipt again. */
+    private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
+
     static Checkpoint founding(Genesis genesis, long postCount) {
         return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0);
     }
@@ -51,5 +55,10 @@ record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, lon
             anchor.encode(out.varint(ordinal));
             out.varint(postCount).varint(restoredMillis);
         });
+    }
+
+    /** Whether, as of that block, a snapshot had lately skipped blocks whose receipts other nodes still give. */
+    boolean followsAGap(BlockHeader block) {
+        return restoredMillis > 0 && block.timeMillis() - restoredMillis < RECEIPT_MEMORY_MILLIS;
     }
 }

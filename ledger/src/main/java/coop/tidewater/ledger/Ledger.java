@@ -18,6 +18,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -52,9 +53,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements Donor, Restorable, AutoCloseable {
     public static final long KEEP_ALL_HISTORY = Long.MAX_VALUE;
-
-    /** How long a member can count on getting an action's receipt again. */
-    private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
 
     private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
 
@@ -309,8 +307,23 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** Whether a snapshot lately took this ledger past blocks whose receipts other nodes still give. */
     public boolean lacksRecentReceipts() {
-        long restoredMillis = books().archivist().checkpoint().restoredMillis();
-        return restoredMillis > 0 && certified().header().timeMillis() - restoredMillis < RECEIPT_MEMORY_MILLIS;
+        return books().archivist().checkpoint().followsAGap(certified().header());
+    }
+
+    /** Whether another action is known to have used this one's number. It is noted only while recent receipts are lacking. */
+    public boolean holdsRivalOf(Action action) {
+        Hash number = ReceiptIndex.numberOf(action);
+        return reading(() -> books().index()
+                        .search(
+                                number,
+                                height -> vault.history().block(height).stream()
+                                        .flatMap(block -> BlockBody.of(block).entries().stream())
+                                        .map(BlockBody.Entry::action)
+                                        .filter(user ->
+                                                user.signer() == action.signer() && user.number() == action.number())
+                                        .findFirst()))
+                .filter(user -> !user.id().equals(action.id()))
+                .isPresent();
     }
 
     public List<Block> blocks(long fromHeight, long maxBytes) {

@@ -3,6 +3,8 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -40,11 +42,24 @@ final class ReceiptIndex {
     synchronized void add(Receipts block) {
         newestHeight = block.block().header().height();
         for (int i = 0; i < block.size(); i++) {
-            Hash id = block.actionId(i);
-            openBuckets
-                    .computeIfAbsent(bucketOf(id), bucket -> new Encoder(16))
-                    .fixed64((id.second() & ~LOW_HALF) | (newestHeight & LOW_HALF));
+            add(block.actionId(i));
         }
+    }
+
+    /** Lets the newest block be found by its actions' {@linkplain #numberOf numbers} too. */
+    synchronized void addNumbers(BlockBody newest) {
+        newest.entries().forEach(entry -> add(numberOf(entry.action())));
+    }
+
+    /** What an action has in common with its rivals. */
+    static Hash numberOf(Action action) {
+        return Hash.of(new Encoder(2 * Long.BYTES).fixed64(action.signer()).fixed64(action.number()));
+    }
+
+    private void add(Hash id) {
+        openBuckets
+                .computeIfAbsent(bucketOf(id), bucket -> new Encoder(16))
+                .fixed64((id.second() & ~LOW_HALF) | (newestHeight & LOW_HALF));
     }
 
     /** Ends the open segment. {@code save} must make it readable from the disk. */

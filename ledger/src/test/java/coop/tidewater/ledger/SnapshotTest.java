@@ -14,6 +14,9 @@ import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Space;
@@ -75,11 +78,31 @@ class SnapshotTest {
         assertThat(ledger.stateHashAt(1)).isEmpty();
         assertThat(ledger.blocks(1, 1)).isEmpty();
         assertThat(ledger.lacksRecentReceipts()).isTrue();
+        assertKnowsRivalsOnlyAfterTheGap(ledger);
         for (long position = donor.blocks(60, 1).getFirst().header().position();
                 position <= donor.applied().position();
                 position++) {
             assertThat(ledger.stateHashAt(position + 1)).isEqualTo(donor.stateHashAt(position + 1));
         }
+    }
+
+    private void assertKnowsRivalsOnlyAfterTheGap(Ledger ledger) {
+        List<Action> actions = donor.blocks(1, Long.MAX_VALUE).stream()
+                .flatMap(block -> BlockBody.of(block).entries().stream())
+                .map(BlockBody.Entry::action)
+                .toList();
+        assertThat(ledger.holdsRivalOf(rivalOf(actions.getFirst()))).isFalse();
+        assertThat(ledger.holdsRivalOf(rivalOf(actions.getLast()))).isTrue();
+        assertThat(ledger.holdsRivalOf(actions.getLast())).isFalse();
+    }
+
+    private Action rivalOf(Action action) {
+        return Action.sign(
+                history.town.genesis.hash(),
+                action.signer(),
+                Town.key("rival"),
+                action.number(),
+                new Operation.Join(0));
     }
 
     @Test

@@ -77,10 +77,14 @@ final class Reads {
         var closed = new Response.Closed(ledger.read(new Query.OfAccount(action.signer())));
         return switch (closed.standingOf(action)) {
             case NUMBER_USED, NUMBER_RETIRED ->
-                receipt(action.id()).or(() -> Optional.of(ledger.lacksRecentReceipts() ? SKIPPED : closed));
+                receipt(action.id()).or(() -> Optional.of(mayHaveSkipped(action) ? SKIPPED : closed));
             case EXPIRED -> Optional.of(closed);
             case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> Optional.empty();
         };
+    }
+
+    private boolean mayHaveSkipped(Action action) {
+        return ledger.lacksRecentReceipts() && !ledger.holdsRivalOf(action);
     }
 
     private Optional<Response> receipt(Hash actionId) {
