@@ -1,21 +1,29 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Pay runs, enrolments and statements, by the commands that a treasurer types. */
 @Timeout(600)
@@ -147,6 +155,48 @@ class SheetsTest {
         assertThat(statement.get(2)).contains(",1-95,0,", "NOT done");
         assertThat(statement.get(3)).contains(",30,");
         assertThat(network.succeeds("statement steward --after 46").lines()).hasSize(3);
+    }
+
+    @Test
+    void aStatementTakesNoPageThatANodeHasTamperedWith() throws IOException {
+        network.succeeds("pay bob 7 --as alice");
+        network.succeeds("pay carol 1 --as steward");
+        String honest = " --node " + network.config().api();
+        String statement = network.succeeds("statement bob" + honest);
+        JsonNode entry = newestEntryOf("1-95");
+        // In the action: a transfer, to account 1, of 7 credits.
+        String raised = entry.toString().replace("010107", "010170");
+
+        for (String entries :
+                List.of(entry + "," + entry, raised, newestEntryOf("2-92").toString())) {
+            byte[] page = ("{\"rest\": 0, \"entries\": [" + entries + "]}").getBytes(UTF_8);
+            var pagesServed = new AtomicInteger();
+            HttpServer liar = HttpServer.create(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/accounts", exchange -> {
+                        pagesServed.incrementAndGet();
+                        exchange.sendResponseHeaders(200, page.length);
+                        exchange.getResponseBody().write(page);
+                        exchange.close();
+                    });
+            liar.start();
+            try {
+                assertThat(network.succeeds("statement bob --node 127.0.0.1:"
+                                + liar.getAddress().getPort() + honest))
+                        .isEqualTo(statement);
+                assertThat(pagesServed).hasValue(1);
+            } finally {
+                liar.stop(0);
+            }
+        }
+    }
+
+    private JsonNode newestEntryOf(String account) throws IOException {
+        try (var page = URI.create(
+                        "http://" + network.config().api() + "/v1/accounts/" + account + "/statement?through=2")
+                .toURL()
+                .openStream()) {
+            return JsonMapper.shared().readTree(page).get("entries").get(0);
+        }
     }
 
     private void write(String name, String text) throws IOException {
