@@ -74,6 +74,7 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
                     ? Slot.decode(in)
                     : new Slot(Slot.creatorOf(previous) + code / 8, Slot.roundOf(previous), code % 8);
             slots[i] = slot.packed();
+            require(slots[i] >= previous, "a vouch's slots are out of order");
             previous = slots[i];
         }
         return new Vouch(epoch, slots, fingerprint, List.of());
