@@ -75,7 +75,8 @@ final class ClientMachine implements AutoCloseable {
         var nodes = new Connections(
                 transport,
                 verifier,
-                endpoints.stream().map(Endpoint::forClients).toList());
+                endpoints.stream().map(Endpoint::forClients).toList(),
+                node -> endpoints.get(node).forMetrics().isEmpty());
         stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
         driver = new Driver(stage, history);
     }

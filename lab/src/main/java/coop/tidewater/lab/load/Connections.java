@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,8 +19,10 @@ public final class Connections {
     private static final int MIN_IN_ALL = 16;
 
     private final List<List<NodeClient>> byNode;
+    private final IntPredicate isPlayed;
 
-    public Connections(Transport transport, Verifier verifier, List<InetSocketAddress> nodes) {
+    public Connections(Transport transport, Verifier verifier, List<InetSocketAddress> nodes, IntPredicate isPlayed) {
+        this.isPlayed = isPlayed;
         int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
         // Played nodes share addresses, and so connections.
         var byAddress = new HashMap<InetSocketAddress, List<NodeClient>>();
@@ -34,6 +37,10 @@ public final class Connections {
 
     public int nodes() {
         return byNode.size();
+    }
+
+    public boolean isPlayed(int node) {
+        return isPlayed.test(node);
     }
 
     public NodeClient to(int node) {

@@ -95,8 +95,12 @@ final class Crowd {
         }
         if (random.nextDouble() < traffic.hostile().replay()) {
             receipted.draw().ifPresent(old -> {
-                tally.count("hostile: replay");
-                recorder.submit(old, random.nextInt(stage.nodes()));
+                int node = random.nextInt(stage.nodes());
+                // A replay ends where it arrives, but has a whole block read. One played ledger cannot do that for 299.
+                if (!stage.connections().isPlayed(node)) {
+                    tally.count("hostile: replay");
+                    recorder.submit(old, node);
+                }
             });
         }
     }

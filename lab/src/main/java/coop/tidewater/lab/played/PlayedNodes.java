@@ -42,7 +42,7 @@ public final class PlayedNodes implements AutoCloseable {
 
     public static final String DESCRIPTION =
             "all but node 0: each has its own keys, TLS link, events, vouches and shares;"
-                    + " they share one graph, one ledger and one check of each action, and their clients' waits are modelled";
+                    + " they share one graph, one ledger and one check of each action, get no replays, and their clients' waits are modelled";
 
     private static final int DOORS = 6;
     /** Each node sends a status this often, to one peer after another, so each also gets one this often. */
