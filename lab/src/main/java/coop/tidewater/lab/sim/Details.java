@@ -45,6 +45,7 @@ record Details(World world, Chronicle chronicle, Waits waits) {
                     Micros.toSeconds(chronicle.receiptsResumedMicros() - plan.healedMicros()));
         }
         if (!chronicle.comebacks().isEmpty()) {
+            json.set("untroubled_entry_wait_ms", Json.of(waits.untroubledEntry));
             json.putObject("comebacks")
                     .put("nodes", chronicle.comebacks().size())
                     .set(
