@@ -108,6 +108,7 @@ const commands = {
   },
 };
 
+process.setMaxListeners(0);
 for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(2));
 if (!Object.hasOwn(commands, positionals[0])) {
   console.error(USAGE);

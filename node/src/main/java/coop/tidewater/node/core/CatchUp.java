@@ -39,6 +39,8 @@ final class CatchUp {
     /** With this much waiting for its turn, only the very next block is asked for or taken. */
     private static final long MAX_ARRIVED_BYTES = 48 << 20;
 
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
     private record Ask(Peer peer, int count, long millis) {}
 
     private record Arrival(Peer peer, Block block) {}
@@ -54,6 +56,8 @@ final class CatchUp {
     private double usualBlockBytes = Message.Blocks.TARGET_BYTES / 4.0;
     private long surveyedMillis = -SURVEY_MILLIS;
     private long honestHeight = -1;
+    /** Where the network stood when this node started. */
+    private long startingLine = UNKNOWN;
 
     CatchUp(Context context, Chain chain) {
         this.context = context;
@@ -61,7 +65,22 @@ final class CatchUp {
     }
 
     boolean isCurrent() {
-        return honestHeight >= 0 && !chain.isSuspended() && lagBlocks() <= MAX_CURRENT_LAG_BLOCKS;
+        return honestHeight >= 0
+                && chain.certified().height() >= startingLine
+                && !chain.isSuspended()
+                && lagBlocks() <= MAX_CURRENT_LAG_BLOCKS;
+    }
+
+    /**
+     * A node cannot tell whether its disk is old, so after each start it is allowed no lag until it has caught up once. Nor is
+     * the word of a few peers enough, since one that is stale itself would set the line. The line only ever falls: it must not
+     * run ahead of the node, nor stay at a block that a loss of power has taken from the peers.
+     */
+    private void survey() {
+        honestHeight = context.peers().honestHeight();
+        if (honestHeight >= 0 && context.peers().haveEnoughClaimedAHeight()) {
+            startingLine = Math.min(startingLine, honestHeight);
+        }
     }
 
     /** Whether it needs the link for blocks. */
@@ -79,7 +98,7 @@ final class CatchUp {
     }
 
     Optional<String> waitingFor() {
-        if (honestHeight < 0) {
+        if (honestHeight < 0 || startingLine == UNKNOWN) {
             return Optional.of("more peers to answer");
         }
         return isCurrent()
@@ -95,7 +114,7 @@ final class CatchUp {
             return;
         }
         surveyedMillis = now;
-        honestHeight = context.peers().honestHeight();
+        survey();
         for (Ask ask : List.copyOf(asks.values())) {
             if (!ask.peer.isConnected || now - ask.millis > TIMEOUT_MILLIS) {
                 shun(ask.peer);

@@ -101,6 +101,11 @@ final class Peers {
         return heights.length > roster.tolerated() ? heights[heights.length - 1 - roster.tolerated()] : -1;
     }
 
+    /** Whether those that have spoken are, with this node, a supermajority. */
+    boolean haveEnoughClaimedAHeight() {
+        return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();
+    }
+
     /** The round trip to the farthest node of the nearest supermajority. */
     long supermajorityRoundTripMillis() {
         return seated.stream()
