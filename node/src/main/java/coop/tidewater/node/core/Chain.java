@@ -119,6 +119,16 @@ final class Chain {
         return pending.isEmpty() ? 0 : context.nowMillis() - pending.getFirst().beganMillis;
     }
 
+    /** How long the oldest unapplied block has waited. */
+    long unappliedMillis() {
+        for (Pending block : pending) {
+            if (block.applied == null) {
+                return context.nowMillis() - block.beganMillis;
+            }
+        }
+        return 0;
+    }
+
     int backlogBlocks() {
         return pending.size() + deferred.size();
     }

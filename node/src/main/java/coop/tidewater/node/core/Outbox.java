@@ -28,7 +28,7 @@ final class Outbox {
     private static final int MAX_HOLD_SECONDS = 3;
 
     /** Clients are refused once an item has queued this long: it is then quicker for them to go elsewhere. */
-    private static final int MAX_QUEUE_MILLIS = 500;
+    private static final int MAX_QUEUE_MILLIS = 1_000;
 
     private static final int SETTLED_MEMORY_MILLIS = 2_000;
     private static final int HAND_ON_MILLIS = 2;

@@ -26,10 +26,11 @@ public final class Replica {
     /** A round that takes longer than this means that no supermajority is in reach. */
     private static final int STALL_MILLIS = 5_000;
 
-    /** When ordered work waits longer than this for its certificate, more work would only lengthen the wait. */
+    /** When ordered work waits longer than this to be applied, more work would only lengthen the wait. */
     private static final int MAX_BACKLOG_MILLIS = 1_000;
 
-    /** A node that follows blocks from further back would get its receipts only after its clients had gone elsewhere. */
+    /** A refused client waits, and then asks several nodes. So clients are refused for a delay that is not this node's
+     * own doing, late certificates or blocks still to fetch, only when it is this long. */
     private static final int MAX_LAG_MILLIS = 3_000;
 
     private static final int MAX_SLEEP_MILLIS = 50;
@@ -148,9 +149,8 @@ public final class Replica {
         if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
             return Submission.STALLED;
         }
-        return chain.backlogMillis() <= MAX_BACKLOG_MILLIS && outbox.add(item)
-                ? Submission.TAKEN
-                : Submission.OVERLOADED;
+        boolean keepsUp = chain.unappliedMillis() <= MAX_BACKLOG_MILLIS && chain.backlogMillis() <= MAX_LAG_MILLIS;
+        return keepsUp && outbox.add(item) ? Submission.TAKEN : Submission.OVERLOADED;
     }
 
     /** The item has its receipt, or can never have one. */

@@ -19,9 +19,9 @@ final class Uplink {
      * If the network cannot move without this node its events are never late, only slow. Then the sign is that the last
      * few statuses, each to another peer, have all had to queue.
      */
-    private static final int CLOGGED_MILLIS = 450;
+    private static final int CLOGGED_MILLIS = 600;
 
-    private static final int MAX_QUEUE_MILLIS = 100;
+    private static final int MAX_QUEUE_MILLIS = 250;
 
     /** A node lags when no round trip, to any peer, has been shorter than the first of these during the second. */
     private static final int LAGGING_ROUND_TRIP_MILLIS = 300;
