@@ -91,7 +91,7 @@ final class Epoch implements Intake.Listener {
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
-        outbox.uplink().keep(pace);
+        outbox.uplink().keep(pace, roster.size());
         raiseFloor();
         logged.forEach(intake::recover);
     }

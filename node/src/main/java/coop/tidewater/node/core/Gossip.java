@@ -60,6 +60,7 @@ final class Gossip {
                 .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                 .mapToInt(peer -> peer.id)
                 .toArray();
+        uplink.pushesTo(peers.length);
         context.effects().broadcast(peers, Sketch.bare(own));
         if (vouch != null) {
             context.effects().broadcast(peers, vouch);

@@ -38,7 +38,7 @@ final class Uplink {
     private static final double PARCEL_SHARE = 0.25;
 
     /** Gossip and the peers that are catching up get this much of the link between them. */
-    private static final double SHARE_WITH_CATCH_UP = 0.55;
+    private static final double SHARE_WITH_CATCH_UP = 0.65;
 
     private static final double MIN_CATCH_UP_SHARE = 0.1;
 
@@ -53,6 +53,7 @@ final class Uplink {
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
     private int eventMillis;
+    private int listeners;
     private double health = 1;
     private long unqueuedMillis;
     private long promptMillis;
@@ -61,7 +62,8 @@ final class Uplink {
         this.context = context;
     }
 
-    void keep(Pace pace) {
+    void keep(Pace pace, int rosterSize) {
+        listeners = rosterSize - 1;
         linkBytesPerSecond = pace.uplinkBytesPerSecond();
         eventMillis = pace.eventMillis();
     }
@@ -95,6 +97,11 @@ final class Uplink {
         double perSecond = FULL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * bytesPerPeerPerSecond();
         return (long)
                 payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
+    }
+
+    /** Each byte of payload is uploaded this many times. */
+    void pushesTo(int peers) {
+        listeners = peers;
     }
 
     void sawPayload(long bytes) {
@@ -173,7 +180,6 @@ final class Uplink {
     }
 
     private double bytesPerPeerPerSecond() {
-        return (double) linkBytesPerSecond
-                / Math.max(1, context.peers().seated().size());
+        return (double) linkBytesPerSecond / Math.max(1, listeners);
     }
 }
