@@ -41,6 +41,15 @@ export function openRecord(array, number, { summary, leaves, body }, header) {
   return record;
 }
 
+/** The signature on a forger's event counts as zeros. What the reader gives are views, so they are blanked in a copy. */
+export function hashOfBody(encoded) {
+  const copy = Buffer.from(encoded);
+  for (const { event, payload } of Reader.whole(copy, shapes.body).evidence) {
+    if (payload) event.encoded.fill(0, event.encoded.length - 64);
+  }
+  return sha256(copy);
+}
+
 export function openBody(encoded, header) {
   const { evidence, actions } = Reader.whole(encoded, shapes.body);
   const leaves = actions.map(({ action, outcome }) => leaf(join(fromHex(sha256(action)), outcome.encoded)));

@@ -69,7 +69,7 @@ const signedEvent = (r) => ({
 const evidence = (r) =>
   oneOf(r, {
     1: () => ({ mark: r.octet(), event: signedEvent(r), twin: signedEvent(r) }),
-    2: () => ({ event: signedEvent(r), payload: r.bytes() }),
+    2: () => ({ event: r.withBytes(signedEvent), payload: r.bytes() }),
   });
 
 export const body = (r) => ({ evidence: r.list(evidence), actions: r.list(() => ({ action: r.bytes(), outcome: outcome(r) })) });

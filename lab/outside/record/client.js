@@ -1,6 +1,6 @@
 // Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
 import { bytes, demand, fromHex, join, octet, sha256, varint } from '../protocol/encoding.js';
-import { isUsed, openBody, openReceipt, openRecord } from '../protocol/proofs.js';
+import { hashOfBody, isUsed, openBody, openReceipt, openRecord } from '../protocol/proofs.js';
 import { Connection } from './connection.js';
 import { now } from './log.js';
 
@@ -98,7 +98,7 @@ export class Client {
 
   async #block(node, block) {
     const header = await this.trust.open(block);
-    demand(sha256(block.body) === header.bodyHash, 'the body is not that of the header');
+    demand(hashOfBody(block.body) === header.bodyHash, 'the body is not that of the header');
     this.#header(node, header);
     if (!this.#loggedBlocks.has(header.hash)) this.log.add('block', { hash: header.hash, ...openBody(block.body, header) });
     this.#loggedBlocks.add(header.hash);

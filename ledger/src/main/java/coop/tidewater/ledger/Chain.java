@@ -117,7 +117,7 @@ final class Chain {
                 timeMillis,
                 last.hash(genesis.hash()),
                 outcomes.root(),
-                Hash.of(bodyBytes),
+                BlockBody.hashOf(bodyBytes),
                 state.seal(),
                 eventsHash,
                 nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));

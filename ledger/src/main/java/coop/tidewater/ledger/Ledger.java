@@ -191,7 +191,9 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
             lastSeen = certified();
             books = null;
         }
-        target = new Target(snapshot, changes, new Restoration(vault.store(), vault.disk(), onDisk, snapshot.header()));
+        // Nobody has checked the certificate that came with a block which this ledger had already.
+        Anchor block = snapshot.header().equals(lastSeen.header()) ? lastSeen : snapshot;
+        target = new Target(block, changes, new Restoration(vault.store(), vault.disk(), onDisk, snapshot.header()));
     }
 
     @Override

@@ -120,6 +120,21 @@ class SnapshotTest {
         NaiveTwinTest.checkEverything(history, ledger);
     }
 
+    /** A node needs no certificate to believe its own block, so the one in that offer is a stranger's, and unchecked. */
+    @Test
+    void mendingTheStateOfItsOwnBlockKeepsItsOwnCertificate() {
+        advance(donor, 10);
+        MemoryStore store = history.town.founded.copy();
+        advance(open(store), 10);
+        store.write(List.of(Run.of(Table.SPACES, 0, Space.empty("wrong", true).bytes())));
+
+        Ledger ledger = open(store);
+        ledger.restore(new Anchor(donor.snapshots().getFirst().header(), Optional.empty()), List.of());
+        fetchAll(ledger);
+
+        assertThat(ledger.certified()).isEqualTo(donor.certified());
+    }
+
     @Test
     void noPieceWithAChangedByteOrAnotherLengthIsKept() {
         advance(donor, 10);

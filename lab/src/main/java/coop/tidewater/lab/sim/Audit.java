@@ -9,7 +9,6 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +61,17 @@ final class Audit {
             Block agreed = referee.block(height);
             if (kept.blocks(height, 1, 1).stream()
                     .noneMatch(block ->
-                            block.header().equals(agreed.header()) && Arrays.equals(block.body(), agreed.body()))) {
+                            block.header().equals(agreed.header()) && block.hasItsBody() && proofsIn(block).equals(proofsIn(agreed)))) {
                 referee.broken(Promise.P1, "a node has lost or changed block " + height);
             }
         }
+    }
+
+    /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */
+    private static List<Long> proofsIn(Block block) {
+        return block.forgedEvents().stream()
+                .map(event -> CheapNotary.tagOf(event.signature()))
+                .toList();
     }
 
     private void checkAnswers(Crowd crowd) {

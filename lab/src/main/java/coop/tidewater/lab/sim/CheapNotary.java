@@ -58,7 +58,7 @@ record CheapNotary(Seat seat) implements Notary {
 
     @Override
     public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
-        return ByteBuffer.wrap(signature.bytes()).getLong() == tag(creator, event);
+        return tagOf(signature) == tag(creator, event);
     }
 
     @Override
@@ -83,6 +83,11 @@ record CheapNotary(Seat seat) implements Notary {
 
     private static long tag(long signer, long message) {
         return new SplittableRandom(new SplittableRandom(signer).nextLong() ^ message).nextLong();
+    }
+
+    /** The only part of a signature that counts. */
+    static long tagOf(Signature signature) {
+        return ByteBuffer.wrap(signature.bytes()).getLong();
     }
 
     private static long tagOf(BlsSignature share) {

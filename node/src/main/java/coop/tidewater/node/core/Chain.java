@@ -193,7 +193,7 @@ final class Chain {
     /** Takes a peer's block of the {@linkplain #nextUncertifiedHeight next height}. False if it is forged or incomplete. */
     boolean fetched(Block block) {
         long offset = block.header().height() - certified.height() - 1;
-        if (!context.isCertified(block.certified(), roster) || (offset == pending.size() && !block.hasItsBody())) {
+        if (!context.isCertified(block.certified(), roster) || (offset == pending.size() && !isWhole(block))) {
             return false;
         }
         if (offset == pending.size()) {
@@ -204,6 +204,16 @@ final class Chain {
         pending.get((int) offset).certified = block.certified();
         context.tally().add(Mark.CERTIFICATES_FETCHED);
         return true;
+    }
+
+    private boolean isWhole(Block block) {
+        return block.hasItsBody()
+                && block.forgedEvents().stream()
+                        .allMatch(event -> context.notary()
+                                .isEventSignedBy(
+                                        roster.seat(event.header().slot().creator()),
+                                        event.header().hash(context.network()),
+                                        event.signature()));
     }
 
     void applied(BlockHeader header, Roster nextRoster) {

@@ -1,8 +1,12 @@
 package coop.tidewater.protocol.block;
 
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A certified block, with all that a ledger needs to reach its state from the one before. The ledger encodes the body. */
 public record Block(CertifiedHeader certified, byte[] body) {
@@ -13,7 +17,18 @@ public record Block(CertifiedHeader certified, byte[] body) {
     }
 
     public boolean hasItsBody() {
-        return Hash.of(body).equals(header().bodyHash());
+        try {
+            return BlockBody.hashOf(body).equals(header().bodyHash());
+        } catch (MalformedException notABody) {
+            return false;
+        }
+    }
+
+    /** The signatures in its body that the certificate does not cover: see {@link BlockBody#hashOf}. */
+    public List<SignedHeader> forgedEvents() {
+        return BlockBody.decodeEvidence(new Decoder(body)).stream()
+                .flatMap(lie -> lie instanceof Evidence.Forgery forgery ? Stream.of(forgery.event()) : Stream.empty())
+                .toList();
     }
 
     public static Block decode(Decoder in) {

@@ -4,6 +4,9 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -34,6 +37,31 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
         return Decoder.whole(block.body(), BlockBody::decode);
     }
 
+    /**
+     * An event's hash does not cover its signature, and a forger can sign one event in many ways. Honest nodes may so
+     * hold different proofs of one forgery, and must still make the same header: that signature is hashed as zeros.
+     */
+    public static Hash hashOf(byte[] body) {
+        var in = new Decoder(body);
+        List<Evidence> evidence = decodeEvidence(in);
+        if (evidence.isEmpty()) {
+            return Hash.of(body);
+        }
+        return Hash.of(new Encoder(body.length)
+                .list(evidence, (lie, out) -> unsigned(lie).encode(out))
+                .raw(body, in.position(), in.remaining()));
+    }
+
+    private static Evidence unsigned(Evidence lie) {
+        return lie instanceof Evidence.Forgery(SignedHeader event, Payload payload)
+                ? new Evidence.Forgery(new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), payload)
+                : lie;
+    }
+
+    static List<Evidence> decodeEvidence(Decoder in) {
+        return in.list(Roster.MAX_SEATS, Evidence::decode);
+    }
+
     /** Its root is the header's actions root. */
     public MerkleTree actionsTree() {
         return MerkleTree.of(entries.stream().map(Entry::leafHash).toList());
@@ -49,7 +77,7 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
     }
 
     public static BlockBody decode(Decoder in) {
-        return new BlockBody(in.list(Roster.MAX_SEATS, Evidence::decode), in.list(Integer.MAX_VALUE, Entry::decode));
+        return new BlockBody(decodeEvidence(in), in.list(Integer.MAX_VALUE, Entry::decode));
     }
 
     public void encode(Encoder out) {

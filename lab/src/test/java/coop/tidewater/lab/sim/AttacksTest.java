@@ -1,0 +1,207 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Tally;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.proof.Evidence;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Attacks that were found by reading the code, each of which once worked. */
+class AttacksTest {
+    private static final Item JUNK = new Item(new byte[] {0});
+    private static final int JUST_IN_TIME_MILLIS = 1_700;
+
+    private long newestHeight;
+    private long returnerLagBlocks;
+
+    /** Both signatures are valid and the hash is the same, so it is no fork, and each node keeps the one it saw first. */
+    @Test
+    void aForgeryThatIsSignedTwiceGivesOneBlock() {
+        Result result = new Script(4)
+                .during(3, 5, new Trouble.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
+                .run(5);
+
+        assertThat(result.violations()).isEmpty();
+    }
+
+    private static Middleman signsForgeriesTwice(Insider insider) {
+        Map<EventRef, Event> own = new HashMap<>();
+        return new Middleman() {
+            @Override
+            public void logged(Event event) {
+                if (insider.isOwn(event.ref())) {
+                    own.put(event.ref(), event);
+                    insider.smuggle(List.of(JUNK));
+                }
+            }
+
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                Event event = message instanceof Sketch sketch && peer == 1 ? own.get(sketch.ref()) : null;
+                links.pass(peer, event == null ? message : Sketch.bare(signedAgain(event)));
+            }
+        };
+    }
+
+    /** A {@link CheapNotary} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
+    private static Event signedAgain(Event event) {
+        byte[] signature = event.signature().bytes().clone();
+        signature[Signature.BYTES - 1] ^= 1;
+        return new Event(event.ref(), event.header(), Signature.of(signature), event.parents(), event.payload());
+    }
+
+    /** No certificate covers that signature, so whoever fetches the block must check it. */
+    @Test
+    void aBlockWhoseEvidenceHasLostItsSignatureIsNotTaken() {
+        Result result = new Script(4)
+                .during(3, 3.5, new Trouble.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
+                .during(2.9, 4.5, new Trouble.Crash(List.of(3), false))
+                .during(4.4, 6, new Trouble.Lie(List.of(0, 1, 2), _ -> spoilsEvidence()))
+                .run(6);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.BLOCKS_REJECTED)).isPositive();
+    }
+
+    private static Middleman spoilsEvidence() {
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(
+                        peer,
+                        message instanceof Message.Blocks(List<Block> blocks)
+                                ? new Message.Blocks(blocks.stream().map(AttacksTest::spoiled).toList())
+                                : message);
+            }
+        };
+    }
+
+    private static Block spoiled(Block block) {
+        if (block.body().length == 0) {
+            return block;
+        }
+        BlockBody body = BlockBody.of(block);
+        var junk = Signature.of(new byte[Signature.BYTES]);
+        List<Evidence> evidence = body.evidence().stream()
+                .map(Evidence.Forgery.class::cast)
+                .<Evidence>map(lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.payload()))
+                .toList();
+        return new Block(block.certified(), new BlockBody(evidence, body.entries()).bytes());
+    }
+
+    @Test
+    void liarsWhoSeemNearestCannotKeepANodeBehindByGivingItOneBlockAtATime() {
+        // Simulated ledgers take snapshots every few blocks. A real one may have none that is new enough.
+        var seesNoSnapshots = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (!(message instanceof Message.Offer)) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
+        Script script = new Script(13)
+                .during(3, 20, new Trouble.Crash(List.of(12), false))
+                .during(19, 40, new Trouble.Lie(List.of(12), _ -> seesNoSnapshots));
+        assertComesBackAmongWithholders(script, 13);
+    }
+
+    @Test
+    void liarsWhoSeemNearestCannotTakeTurnsToWithholdASnapshot() {
+        Script script = new Script(7).during(3, 20, new Trouble.LostDisk(List.of(6), Trouble.LostDisk.Loss.EMPTY));
+        assertComesBackAmongWithholders(script, 7);
+    }
+
+    private void assertComesBackAmongWithholders(Script script, int nodes) {
+        List<Integer> liars = List.of(0, 3, 1, 4).subList(0, (nodes - 1) / 3);
+        Result result = script
+                .during(0.1, 40, new Trouble.Lie(liars, insider -> withholder(insider, nodes - 1)))
+                .run(40);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(returnerLagBlocks).as("it caught up while they still lied").isLessThan(3);
+    }
+
+    private Middleman withholder(Insider insider, int returner) {
+        var heldBack = new TreeMap<Long, Message>();
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                long now = insider.clock().nowMillis();
+                while (!heldBack.isEmpty() && heldBack.firstKey() <= now) {
+                    links.pass(returner, heldBack.pollFirstEntry().getValue());
+                }
+                if (message instanceof Message.Blocks(List<Block> blocks) && peer == returner) {
+                    heldBack.put(now + JUST_IN_TIME_MILLIS, new Message.Blocks(blocks.stream().limit(1).toList()));
+                } else if (message instanceof Message.Echo) {
+                    links.pass(peer, new Message.Echo(Integer.MAX_VALUE));
+                } else if (!(message instanceof Message.Piece)) {
+                    links.pass(peer, message);
+                }
+            }
+
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (message instanceof Message.Status status) {
+                    newestHeight = Math.max(newestHeight, status.certifiedHeight());
+                    returnerLagBlocks = peer == returner ? newestHeight - status.certifiedHeight() : returnerLagBlocks;
+                }
+                replica.pass(peer, message);
+            }
+        };
+    }
+
+    /** Bad memory is enough for a wrong share. Never more than one of the four is faulty at a time. */
+    @Test
+    void nodesThatOnceSentAWrongShareAreHeardAgainWhenTheyAreNeeded() {
+        var heights = new HashMap<Long, Long>();
+        Result result = new Script(4)
+                .during(3, 4, new Trouble.Lie(List.of(0), _ -> spoiler()))
+                .during(5, 6, new Trouble.Lie(List.of(1), _ -> spoiler()))
+                .during(7, 20, new Trouble.Crash(List.of(2), false))
+                .during(7, 20, new Trouble.Lie(List.of(0), insider -> new Middleman() {
+                    @Override
+                    public void incoming(int peer, Message message, Channel replica) {
+                        if (message instanceof Message.Share share) {
+                            heights.put(insider.clock().nowMillis() / 1000, share.certifiedHeight());
+                        }
+                        replica.pass(peer, message);
+                    }
+                }))
+                .run(20);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.SHARES_SPOILED)).isPositive();
+        assertThat(heights.get(19L)).isGreaterThan(heights.get(8L));
+    }
+
+    private static Middleman spoiler() {
+        var junk = BlsSignature.of(new byte[BlsSignature.BYTES]);
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(
+                        peer,
+                        message instanceof Message.Share share
+                                ? new Message.Share(share.height(), share.certifiedHeight(), junk)
+                                : message);
+            }
+        };
+    }
+}
