@@ -1,5 +1,5 @@
 // Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
-import { bytes, demand, fromHex, join, octet, sha256, varint } from '../protocol/encoding.js';
+import { bytes, demand, fromHex, join, octet, varint } from '../protocol/encoding.js';
 import { hashOfBody, isUsed, openBody, openReceipt, openRecord } from '../protocol/proofs.js';
 import { Connection } from './connection.js';
 import { now } from './log.js';

@@ -60,8 +60,9 @@ final class Audit {
         for (long height = kept.keptFromHeight(); height <= kept.certified().height(); height++) {
             Block agreed = referee.block(height);
             if (kept.blocks(height, 1, 1).stream()
-                    .noneMatch(block ->
-                            block.header().equals(agreed.header()) && block.hasItsBody() && proofsIn(block).equals(proofsIn(agreed)))) {
+                    .noneMatch(block -> block.header().equals(agreed.header())
+                            && block.hasItsBody()
+                            && proofsIn(block).equals(proofsIn(agreed)))) {
                 referee.broken(Promise.P1, "a node has lost or changed block " + height);
             }
         }

@@ -86,7 +86,9 @@ class AttacksTest {
                 links.pass(
                         peer,
                         message instanceof Message.Blocks(List<Block> blocks)
-                                ? new Message.Blocks(blocks.stream().map(AttacksTest::spoiled).toList())
+                                ? new Message.Blocks(blocks.stream()
+                                        .map(AttacksTest::spoiled)
+                                        .toList())
                                 : message);
             }
         };
@@ -100,7 +102,8 @@ class AttacksTest {
         var junk = Signature.of(new byte[Signature.BYTES]);
         List<Evidence> evidence = body.evidence().stream()
                 .map(Evidence.Forgery.class::cast)
-                .<Evidence>map(lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.payload()))
+                .<Evidence>map(
+                        lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.payload()))
                 .toList();
         return new Block(block.certified(), new BlockBody(evidence, body.entries()).bytes());
     }
@@ -130,8 +133,7 @@ class AttacksTest {
 
     private void assertComesBackAmongWithholders(Script script, int nodes) {
         List<Integer> liars = List.of(0, 3, 1, 4).subList(0, (nodes - 1) / 3);
-        Result result = script
-                .during(0.1, 40, new Trouble.Lie(liars, insider -> withholder(insider, nodes - 1)))
+        Result result = script.during(0.1, 40, new Trouble.Lie(liars, insider -> withholder(insider, nodes - 1)))
                 .run(40);
 
         assertThat(result.violations()).isEmpty();
@@ -148,7 +150,9 @@ class AttacksTest {
                     links.pass(returner, heldBack.pollFirstEntry().getValue());
                 }
                 if (message instanceof Message.Blocks(List<Block> blocks) && peer == returner) {
-                    heldBack.put(now + JUST_IN_TIME_MILLIS, new Message.Blocks(blocks.stream().limit(1).toList()));
+                    heldBack.put(
+                            now + JUST_IN_TIME_MILLIS,
+                            new Message.Blocks(blocks.stream().limit(1).toList()));
                 } else if (message instanceof Message.Echo) {
                     links.pass(peer, new Message.Echo(Integer.MAX_VALUE));
                 } else if (!(message instanceof Message.Piece)) {

@@ -156,7 +156,7 @@ final class CatchUp {
         Peer peer = context.peers()
                 .choose(
                         any -> any.height >= height && any.shunnedUntilMillis <= now && asksOf(any) < MAX_ASKS_PER_PEER,
-                        any -> (any.roundTripMillis + 1.0) * (asksOf(any) + 1));
+                        this::cost);
         if (peer == null) {
             return false;
         }
@@ -169,6 +169,11 @@ final class CatchUp {
         peer.blocksOwed++;
         context.effects().send(peer.id, new Message.Fetch(height, chain.nextHeight(), (int) count));
         return true;
+    }
+
+    /** By what it has delivered, never by how near it seems: liars could then keep every request among themselves. */
+    private double cost(Peer peer) {
+        return (peer.fetchMillis + 1.0 + peer.fetchesFailed * TIMEOUT_MILLIS) * (asksOf(peer) + 1);
     }
 
     private long asksOf(Peer peer) {
@@ -190,6 +195,7 @@ final class CatchUp {
         Ask ask = asks.get(first);
         if (ask != null && ask.peer == peer) {
             asks.remove(first);
+            peer.fetchMillis = context.nowMillis() - ask.millis;
             usualBlockBytes += ((double) answer.sizeBytes() / answer.blocks().size() - usualBlockBytes) / 4;
         }
         answer.blocks().forEach(block -> keep(new Arrival(peer, block)));
@@ -221,7 +227,12 @@ final class CatchUp {
                 return;
             }
             drop(header.height());
-            if (header.height() == next && !chain.fetched(first.block)) {
+            if (header.height() < next) {
+                continue;
+            }
+            if (chain.fetched(first.block)) {
+                first.peer.fetchesFailed = 0;
+            } else {
                 context.tally().add(Mark.BLOCKS_REJECTED);
                 shun(first.peer);
                 List.copyOf(arrivals.values()).stream()
@@ -236,6 +247,7 @@ final class CatchUp {
     }
 
     private void shun(Peer peer) {
+        peer.fetchesFailed++;
         peer.shunnedUntilMillis = context.nowMillis() + SHUN_MILLIS;
         asks.values().removeIf(ask -> ask.peer == peer);
     }

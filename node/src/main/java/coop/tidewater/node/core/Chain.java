@@ -26,6 +26,9 @@ final class Chain {
     private static final int USUAL_BLOCKS = 8;
     private static final int MAX_USUAL_MILLIS = 1_000;
 
+    /** A block that has waited this long may need the shares of those who once sent a wrong one. */
+    private static final int PARDON_MILLIS = 4_000;
+
     /** A block on its way. */
     private static final class Pending {
         final long beganMillis;
@@ -69,6 +72,7 @@ final class Chain {
     private double usualMillis = 1;
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
+    private long pardonedMillis;
     private boolean hasDiverged;
     private boolean isSuspended;
     private boolean wasSuspended;
@@ -244,6 +248,10 @@ final class Chain {
     void tick() {
         applyDeferred();
         signApplied();
+        if (backlogMillis() > PARDON_MILLIS && context.nowMillis() - pardonedMillis > PARDON_MILLIS) {
+            pardonedMillis = context.nowMillis();
+            shares.pardon();
+        }
         while (!pending.isEmpty() && !hasDiverged && certifyOldest()) {
             // Each certificate may uncover the next.
         }

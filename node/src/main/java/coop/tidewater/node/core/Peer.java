@@ -25,6 +25,12 @@ final class Peer {
     /** Requests for blocks that it has not answered, in time or late. */
     long blocksOwed;
 
+    /** How long it last took to answer one. */
+    long fetchMillis = ASSUMED_ROUND_TRIP_MILLIS;
+
+    /** Those that it has failed since it last gave a genuine block. */
+    long fetchesFailed;
+
     /** Parcels that it was handed, and that are not settled yet. */
     int parcelsOut;
 

@@ -45,6 +45,9 @@ final class Pieces {
         long unanswered;
 
         long restsUntilMillis;
+
+        /** Since it last gave a genuine piece. */
+        long failures;
     }
 
     private record Ask(int peer, long millis) {}
@@ -130,6 +133,7 @@ final class Pieces {
         urgent.remove(id);
         release(id);
         if (delivery == Delivery.KEPT) {
+            sourceOf(peer).failures = 0;
             context.tally().add(Mark.PIECES_KEPT);
             context.tally().add(Mark.PIECE_BYTES_KEPT, piece.sizeBytes());
             usualBytes += (piece.sizeBytes() - usualBytes) / 8;
@@ -184,10 +188,15 @@ final class Pieces {
         return source.asked < source.window && source.restsUntilMillis <= context.nowMillis();
     }
 
-    /** Near peers and proven ones come first, until they have their hands full. */
+    /**
+     * Proven peers come first, the nearest until they have their hands full; then untried ones, and those that failed
+     * last. Seeming near earns nothing by itself, or a few liars could take turns to withhold one piece for ever.
+     */
     private double cost(Peer peer) {
         Source source = sourceOf(peer.id);
-        return (peer.roundTripMillis + 1.0) * (source.asked + 1) / source.window;
+        return source.window == 1
+                ? (source.failures + 1.0) * TIMEOUT_MILLIS
+                : (peer.roundTripMillis + 1.0) * (source.asked + 1) / source.window;
     }
 
     private void ask(int peer, PieceId id) {
@@ -215,6 +224,7 @@ final class Pieces {
 
     private void rest(Source source, int millis) {
         source.window = 1;
+        source.failures++;
         source.restsUntilMillis = Math.max(source.restsUntilMillis, context.nowMillis() + millis);
     }
 

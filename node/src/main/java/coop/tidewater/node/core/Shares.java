@@ -18,7 +18,7 @@ final class Shares {
     private final Context context;
     private final Map<Long, Map<Integer, BlsSignature>> byHeight = new HashMap<>();
 
-    /** Peers that sent a share which did not verify. An honest one never does, so the rest of theirs are ignored. */
+    /** Peers that sent a share which did not verify. The rest of theirs are ignored, until they are pardoned. */
     private final BitSet spoilers = new BitSet();
 
     Shares(Context context) {
@@ -35,7 +35,7 @@ final class Shares {
         byHeight.remove(height);
     }
 
-    /** A new roster may have put an honest node in a spoiler's seat. */
+    /** A spoiler may since have been mended, or have left its seat to an honest node. */
     void pardon() {
         spoilers.clear();
     }
@@ -44,7 +44,7 @@ final class Shares {
     Optional<Certificate> certify(long height, Hash block, Roster roster) {
         Map<Integer, BlsSignature> shares = byHeight.getOrDefault(height, Map.of());
         while (shares.size() >= roster.supermajority()) {
-            shares.keySet().removeIf(signer -> spoilers.get(signer) || roster.creatorOf(signer) < 0);
+            shares.keySet().removeIf(signer -> roster.creatorOf(signer) < 0);
             List<Seat> signers = roster.seats().stream()
                     .filter(seat -> shares.containsKey(seat.id()))
                     .limit(roster.supermajority())
@@ -66,7 +66,9 @@ final class Shares {
     /** Given shares whose sum is wrong, halves them until the wrong ones stand alone. It finds at least one. */
     private void findSpoilers(List<Seat> signers, Map<Integer, BlsSignature> shares, Hash block) {
         if (signers.size() == 1) {
-            spoilers.set(signers.getFirst().id());
+            int spoiler = signers.getFirst().id();
+            spoilers.set(spoiler);
+            byHeight.values().forEach(others -> others.remove(spoiler));
             context.tally().add(Mark.SHARES_SPOILED);
             return;
         }

@@ -54,7 +54,8 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
 
     private static Evidence unsigned(Evidence lie) {
         return lie instanceof Evidence.Forgery(SignedHeader event, Payload payload)
-                ? new Evidence.Forgery(new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), payload)
+                ? new Evidence.Forgery(
+                        new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), payload)
                 : lie;
     }
 
