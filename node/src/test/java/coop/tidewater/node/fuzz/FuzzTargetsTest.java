@@ -55,10 +55,11 @@ class FuzzTargetsTest {
         }
         int at = random.nextInt(seed.length);
         var out = new Encoder().raw(seed, 0, at);
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 -> out.octet(random.nextInt(256));
             case 1 -> out.raw(LARGEST_NUMBER);
             case 2 -> out.varint(Integer.MAX_VALUE);
+            case 3 -> out.octet(seed[at] & 0x7f | 0x80).octet(0); // The same number, padded.
             default -> {
                 return out.toBytes();
             }
