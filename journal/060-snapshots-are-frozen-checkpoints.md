@@ -35,3 +35,5 @@ at a load of 84), and was abandoned. The full rate, length and size have not bee
 **300 simulated nodes.** In `./commons sim --scenario return --nodes 300`, 30 come back together during the peak and fetch
 stand-in pieces: 124 MB of hot state, then 1.16 GB of posts. They were within a block of the others after 23.6 s (median; 24.9 s at
 most), having received 463 MB, and held everything after 79 s. The scaled peak ends as they begin on the posts.
+That run had no figure for the other nodes alone. A second, on later code, gave 21.5 s (22.4 s at most) and 409 MB, and a p99 of
+1,022 ms for actions first sent to the other 270. Over all actions, those sent to the 30 included, it was 2,835 ms.

@@ -22,7 +22,8 @@ So more peers must offer the block than can be lying.
 **What the simulator found.** With lost disks and lying peers in two fifths of the seeds, 316 and 336 of the first 600 failed: a node
 pulled the events that it had missed one round trip at a time, and its orphans expired before it reached the bottom. It now pulls
 a creator's round at once. Seeds 1,000 to 2,199 then passed, 301 of them with a snapshot and 97 with forged pieces. None outlasted
-its snapshot, so that has a test of its own.
+its snapshot, so that has a test of its own. Of seeds 5,000 to 5,599, one failed: in 5182 an undeclared old disk, in a network that
+stood still, signed round 0 again. That is the limit of what a node can know (docs/RECOVERY.md).
 
 **Wrong guesses.** The first tests of cases 2 and 10 passed with their defences removed. A wiped node came back too slowly to be in
 danger, and its own events came back in order. The network is now held still for the first, and a liar keeps the events for the second.

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * differ among 2 million members of whose actions a tenth are posts; and as at the peak, no two snapshots share a hot piece.
  */
 final class StandInSnapshots {
+    /** Fewer than on a real node, so that a short, light run has a snapshot too. */
+    private static final int MAX_BLOCKS_BETWEEN = 20;
+
     private static final int HOT_PIECES = 2_000;
     private static final int ACTIONS_PER_PAGE = 2_560;
     private static final long LONG_ABSENCE_ACTIONS = 48_000_000;
@@ -42,10 +45,11 @@ final class StandInSnapshots {
 
     /** Takes a snapshot if one is due. */
     void certified(CertifiedHeader block) {
-        long last = shelfNewestFirst.isEmpty()
-                ? 0
-                : shelfNewestFirst.getFirst().header().position();
-        if (block.header().position() - last >= Cadence.STANDARD.actionsPerCheckpoint()) {
+        Optional<BlockHeader> last =
+                Optional.ofNullable(shelfNewestFirst.peekFirst()).map(Anchor::header);
+        if (block.header().position() - last.map(BlockHeader::position).orElse(0L)
+                        >= Cadence.STANDARD.actionsPerCheckpoint()
+                || block.header().height() - last.map(BlockHeader::height).orElse(0L) >= MAX_BLOCKS_BETWEEN) {
             shelve(Anchor.of(block));
         }
     }
