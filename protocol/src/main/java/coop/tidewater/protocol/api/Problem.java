@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.wire.Decoder;
@@ -66,7 +68,7 @@ public record Problem(Code code, String detail) implements Response {
     }
 
     public Problem {
-        if (detail.length() > MAX_DETAIL_CHARS) {
+        if (detail.length() > MAX_DETAIL_CHARS && detail.getBytes(UTF_8).length > MAX_DETAIL_BYTES) {
             detail = detail.substring(0, MAX_DETAIL_CHARS);
         }
     }
