@@ -16,6 +16,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,30 @@ class AttacksTest {
                 replica.pass(peer, message);
             }
         };
+    }
+
+    /** It has signed on its new disk since, so that is as good as an original one, with or without a restart. */
+    @Test
+    void aNodeThatOnceLostItsDiskCanEndAStandstillInAnEpochThatItLeaptInto() {
+        var hasPruned = new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, message instanceof Message.Blocks ? new Message.Blocks(List.of()) : message);
+            }
+        };
+        var seconds = new ArrayList<Chronicle.Second>();
+        Result result = new Script(5)
+                .during(3, 3.1, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.EMPTY))
+                .during(9, 30, new Trouble.Pause(List.of(3)))
+                .during(17, 17.5, new Trouble.Lie(List.of(4), AttacksTest::signsForgeriesTwice))
+                .during(29, 50, new Trouble.Crash(List.of(2), false))
+                .during(29, 38, new Trouble.Lie(List.of(0, 1, 4), _ -> hasPruned))
+                .run(50, seconds::add);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.EPOCHS_ENTERED)).isPositive();
+        assertThat(result.counts().of(Tally.Mark.SNAPSHOTS_RESTORED)).isGreaterThanOrEqualTo(2);
+        assertThat(seconds.get(48).receipts()).isGreaterThan(seconds.get(44).receipts());
     }
 
     /** Bad memory is enough for a wrong share. Never more than one of the four is faulty at a time. */

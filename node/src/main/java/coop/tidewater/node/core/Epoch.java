@@ -121,6 +121,10 @@ final class Epoch implements Intake.Listener {
         return author != null;
     }
 
+    boolean hasPassedItsGate() {
+        return gate.isPassed();
+    }
+
     boolean wasAuthoringBy(long round) {
         return gate.wasPassedBy(round);
     }

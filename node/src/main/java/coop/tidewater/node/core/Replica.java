@@ -45,12 +45,12 @@ public final class Replica {
     private final Pieces pieces;
     private final Supply supply;
     private final Outbox outbox;
-    private final boolean diskIsOriginal;
 
     /** Events from the log that belong to epochs which the ledger has not reached again yet. */
     private final List<Event> logged;
 
     private Epoch epoch;
+    private boolean diskIsOriginal;
     private boolean wasCurrent;
 
     /** Replays the event log, so effects begin at once. */
@@ -217,6 +217,8 @@ public final class Replica {
         context.tally().add(Mark.EPOCHS_ENTERED);
         context.effects().enter(chain.roster());
         outbox.sendAllAgain();
+        // Its log now holds the last thing that it signed, as a restart would find.
+        diskIsOriginal |= epoch.hasPassedItsGate();
         BlockHeader last = chain.certified();
         boolean sawItEnd = last.endsEpoch() && last.epoch() == epoch.roster().epoch();
         epoch = begin(chain.roster(), sawItEnd && epoch.wasAuthoringBy(last.round()));

@@ -34,9 +34,8 @@ final class Link extends ByteToMessageDecoder {
     static final int HEARTBEAT_MILLIS = 1_500;
     static final int SILENCE_MILLIS = 6_000;
 
+    /** A block has to fit in one frame, so a peer that owes an answer may send one of the {@link LongFrames}. */
     static final int MAX_FRAME_BYTES = 4 << 20;
-    /** A block has to fit in one frame. Only a peer that owes an answer may send one this large. */
-    static final int MAX_ANSWER_FRAME_BYTES = 512 << 20;
 
     /** With this much handed to the replica and not yet dealt with, reading stops and TCP holds the peer back. */
     private static final int MAX_UNHANDLED_BYTES = 512 << 10;
@@ -121,11 +120,13 @@ final class Link extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         while (failure == null && in.readableBytes() >= Integer.BYTES) {
             int length = in.getInt(in.readerIndex());
-            if (length < 0 || length > (unansweredRequests > 0 ? MAX_ANSWER_FRAME_BYTES : MAX_FRAME_BYTES)) {
+            if (length < 0 || length > (unansweredRequests > 0 ? LongFrames.MAX_BYTES : MAX_FRAME_BYTES)) {
                 reject(new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes is too long"));
             } else if (in.readableBytes() < Integer.BYTES + length) {
+                mesh.longFrames().arriving(this, length);
                 return;
             } else {
+                mesh.longFrames().ended(this);
                 var frame = new byte[length];
                 in.skipBytes(Integer.BYTES).readBytes(frame);
                 receive(frame);

@@ -93,6 +93,7 @@ public final class Mesh implements AutoCloseable {
     private final Hash network;
     private final Listener listener;
     private final Traffic traffic = new Traffic();
+    private final LongFrames longFrames = new LongFrames();
     private final PinnedTls tls;
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1,
@@ -291,6 +292,7 @@ public final class Mesh implements AutoCloseable {
     }
 
     void closed(Link link, Throwable failure) {
+        longFrames.ended(link);
         strangers.remove(link);
         if (loop.isShuttingDown()) {
             return;
@@ -327,6 +329,10 @@ public final class Mesh implements AutoCloseable {
 
     boolean isCreatorOf(Sketch sketch, int peer) {
         return roster.creatorOf(peer) == sketch.ref().creator();
+    }
+
+    LongFrames longFrames() {
+        return longFrames;
     }
 
     Listener listener() {

@@ -17,6 +17,8 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -151,6 +153,33 @@ class MeshTest {
         assertThat(zero.mesh.traffic().malformedMessages.sum()).isEqualTo(2);
     }
 
+    /** Each was asked for a block, and begins the longest that it may. Together they could fill any heap. */
+    @Test
+    void peersThatOweAnswersShareOneAllowanceForLongFrames() throws Exception {
+        var two = new Peer(2);
+        zero.start(new Roster(0, List.of(zero.seat, one.seat, two.seat)));
+        int longest = (int) Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
+        try (Socket first = callAs(one, hello());
+                Socket second = callAs(two, hello())) {
+            assertThat(List.of(zero.next(), zero.next())).containsExactlyInAnyOrder("linked 1", "linked 2");
+            zero.send(1, new Message.Fetch(1, 1, 1));
+            zero.send(2, new Message.Fetch(1, 1, 1));
+            for (Socket liar : List.of(first, second)) {
+                var frames = new DataInputStream(liar.getInputStream());
+                frames.skipNBytes(hello().length);
+                while (frames.readInt() == 0) {
+                    // A heartbeat may come before the request.
+                }
+                new DataOutputStream(liar.getOutputStream()).writeInt(longest);
+            }
+            assertThat(zero.next()).isIn("lost 1", "lost 2");
+            zero.stop();
+            assertThat(zero.mesh.traffic().linksRefused.sum())
+                    .as("not for silence")
+                    .isEqualTo(1);
+        }
+    }
+
     @Test
     void aSilentPeerIsDropped() throws Exception {
         zero.start(both);
@@ -183,7 +212,11 @@ class MeshTest {
     }
 
     private Socket callAsOne(byte[]... frames) throws IOException {
-        var tls = new PinnedTls(one.keys.nodeKey(), _ -> true);
+        return callAs(one, frames);
+    }
+
+    private Socket callAs(Peer caller, byte[]... frames) throws IOException {
+        var tls = new PinnedTls(caller.keys.nodeKey(), _ -> true);
         Socket socket = tls.context().getSocketFactory().createSocket(zero.address.host(), zero.address.port());
         for (byte[] frame : frames) {
             socket.getOutputStream().write(frame);

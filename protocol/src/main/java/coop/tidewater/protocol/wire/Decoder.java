@@ -14,6 +14,9 @@ import java.util.function.Function;
  * that the input does not pay for; anything else is a {@link MalformedException}.
  */
 public final class Decoder {
+    /** A reference takes more room than the one byte that may stand for it, so a longer list grows as it is read. */
+    private static final int MAX_ELEMENTS_ON_TRUST = 1 << 16;
+
     private final byte[] input;
     private final int end;
     private int position;
@@ -95,7 +98,7 @@ public final class Decoder {
 
     public <T> List<T> list(int maxCount, Function<Decoder, T> decode) {
         int count = varint(maxCount);
-        var elements = new ArrayList<T>(Math.min(count, remaining()));
+        var elements = new ArrayList<T>(Math.min(count, Math.min(remaining(), MAX_ELEMENTS_ON_TRUST)));
         for (int i = 0; i < count; i++) {
             elements.add(decode.apply(this));
         }
