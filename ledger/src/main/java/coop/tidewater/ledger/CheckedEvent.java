@@ -10,6 +10,7 @@ import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -27,6 +28,10 @@ public record CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evi
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
     public static CheckedEvent of(Event event, Hash network, Roster roster, Predicate<Action> verifies) {
+        return of(event, roster, item -> CheckedItem.of(item, network, roster, verifies));
+    }
+
+    public static CheckedEvent of(Event event, Roster roster, Function<Item, CheckedItem> check) {
         if (event.epoch() != roster.epoch()) {
             throw new IllegalArgumentException("an event of epoch " + event.epoch() + " is checked against " + roster);
         }
@@ -34,7 +39,7 @@ public record CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evi
         var evidence = new ArrayList<Evidence>();
         boolean forged = false;
         for (Item item : event.payload().items()) {
-            switch (CheckedItem.of(item, network, roster, verifies)) {
+            switch (check.apply(item)) {
                 case CheckedItem.Signed(Action action) -> actions.add(action);
                 case CheckedItem.ProvenFork(ForkProof proof) -> evidence.add(new Evidence.Fork(proof));
                 case CheckedItem.Forged() -> forged = true;

@@ -56,7 +56,7 @@ final class Forger implements Middleman {
     public void outgoing(int peer, Message message, Channel links) {
         boolean isHistory = switch (message) {
             case Sketch sketch -> !insider.isOwn(sketch.ref());
-            case Vouch _, Message.Share _, Message.Parcel _, Message.Declined _ -> false;
+            case Vouch _, Message.Share _, Message.Parcel _, Message.Declined _, Message.Warning _ -> false;
             case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> false;
             default -> true;
         };

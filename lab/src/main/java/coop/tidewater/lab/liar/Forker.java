@@ -8,19 +8,29 @@ import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Signs several versions of each of its events, each on a chain of its own, and gives each to a part of its peers. */
 final class Forker implements Middleman {
     private static final int EVENTS_REMEMBERED = 200;
+    private static final double TWISTED_SHARE = 0.5;
 
     private final Insider insider;
     private final int branches;
+    private final IntUnaryOperator branchOfPeer;
+    private final Twist twist;
     private final Stash stash;
     /** For each of the replica's own events, its version on every branch. The first is the event itself. */
     private final LinkedHashMap<EventRef, List<Event>> versions = new LinkedHashMap<>();
 
     Forker(Insider insider, int branches) {
+        this(insider, branches, peer -> (peer < insider.self() ? peer : peer - 1) % branches, Twist.NONE);
+    }
+
+    Forker(Insider insider, int branches, IntUnaryOperator branchOfPeer, Twist twist) {
+        this.branchOfPeer = branchOfPeer;
+        this.twist = twist;
         this.insider = insider;
         this.branches = branches;
         this.stash = new Stash(insider);
@@ -43,8 +53,12 @@ final class Forker implements Middleman {
     private Event version(Event event, int branch) {
         List<EventRef> parents = event.parents().stream()
                 .map(parent -> onBranch(parent, branch).map(Event::ref).orElse(parent))
+                // A false round may have carried the self-parent past its child, which cannot even be encoded.
+                .filter(parent -> parent.round() <= event.round())
                 .toList();
-        return insider.sign(event.slot(), parents, event.timeMillis() + branch, event.payload());
+        long timeMillis = event.timeMillis() + (twist == Twist.NONE ? branch : 0);
+        Event version = insider.sign(event.slot(), parents, timeMillis, event.payload());
+        return insider.random().nextDouble() < TWISTED_SHARE ? twist.apply(version, insider, stash::keep) : version;
     }
 
     private Optional<Event> onBranch(EventRef event, int branch) {
@@ -53,7 +67,7 @@ final class Forker implements Middleman {
 
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        int branch = (peer < insider.self() ? peer : peer - 1) % branches;
+        int branch = branchOfPeer.applyAsInt(peer);
         Optional<Event> version = message instanceof Sketch sketch ? onBranch(sketch.ref(), branch) : Optional.empty();
         links.pass(peer, version.<Message>map(Sketch::bare).orElse(message));
     }

@@ -43,6 +43,13 @@ public interface Middleman {
         return false;
     }
 
+    default boolean answersClients() {
+        return true;
+    }
+
+    /** The lie is over. */
+    default void end() {}
+
     default boolean ignoresClients() {
         return false;
     }

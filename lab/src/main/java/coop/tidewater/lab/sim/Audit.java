@@ -8,6 +8,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Governance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Audit {
         world.crowds().forEach(audit::checkAnswers);
         audit.countCredits();
         world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.books()));
+        audit.checkConvictions();
         world.honestMachines().forEach(machine -> machine.books().readEveryPost());
     }
 
@@ -89,6 +91,17 @@ final class Audit {
             } else if (use.action().equals(closure.action().id())
                     && use.height() >= closure.fate().receiptsKeptFromHeight()) {
                 referee.broken(Promise.P1, closure.action() + " was applied, but a node had no receipt for it");
+            }
+        }
+    }
+
+    private void checkConvictions() {
+        if (!world.plan().isRealistic()) {
+            return;
+        }
+        for (Governance.Conviction conviction : books.governance().convictions()) {
+            if (world.machines().get(conviction.seat()).isHonest()) {
+                referee.broken(Promise.P6, "an honest node was framed: " + conviction);
             }
         }
     }

@@ -1,19 +1,28 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.node.core.Notary;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 
 /**
  * Signatures of the true size that cost nothing. They tell keys and messages apart, and shares add up as BLS's do, but
@@ -26,24 +35,41 @@ record CheapNotary(Seat seat) implements Notary {
         return new Seat(node, keyOf(-1L - node), blockKey, keyOf(Long.MIN_VALUE + node), "node" + node + ":1");
     }
 
+    /** The block key is a real one, since the ledger checks that it is possessed. */
+    static Candidate newKeysFor(int node, int serial) {
+        Seat old = seatOf(node);
+        PublicKey nodeKey = keyOf(Long.MAX_VALUE - serial);
+        BlsSecretKey blockKey = BlsSecretKey.fromSeed(nodeKey.bytes());
+        return new Candidate(
+                new Seat(node, nodeKey, blockKey.publicKey(), old.operatorKey(), old.address()),
+                blockKey.provePossession());
+    }
+
+    /** The ledger's own check of an event, but for the signatures. */
+    static BiFunction<Event, Roster, CheckedEvent> checker(Hash network) {
+        BiPredicate<Seat, SignedHeader> hasSigned = (seat, event) ->
+                new CheapNotary(seat).isEventSignedBy(seat, event.header().hash(network), event.signature());
+        return (event, roster) ->
+                CheckedEvent.of(event, roster, item -> CheckedItem.of(item, roster, CheapNotary::verifies, hasSigned));
+    }
+
     static PublicKey keyOf(long account) {
         return PublicKey.of(Hash.of(new Encoder().fixed64(account)).bytes());
     }
 
     static Action sign(Hash network, long signer, long number, Operation operation) {
+        return sign(network, signer, keyOf(signer), number, operation);
+    }
+
+    static Action sign(Hash network, long signer, PublicKey key, long number, Operation operation) {
         return Action.create(
-                network,
-                signer,
-                keyOf(signer),
-                number,
-                Action.NO_EXPIRY,
-                operation,
-                _ -> signature(tag(signer, number)));
+                network, signer, key, number, Action.NO_EXPIRY, operation, _ -> signature(tag(signer, number)));
     }
 
     static boolean verifies(Action action) {
-        return ByteBuffer.wrap(action.bytes()).getLong(action.bytes().length - Signature.BYTES)
-                == tag(action.signer(), action.number());
+        var signature = ByteBuffer.wrap(action.bytes(), action.bytes().length - Signature.BYTES, Signature.BYTES);
+        return signature.equals(
+                ByteBuffer.wrap(signature(tag(action.signer(), action.number())).bytes()));
     }
 
     @Override

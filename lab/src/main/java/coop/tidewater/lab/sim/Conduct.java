@@ -7,8 +7,10 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Watches one replica, through all its lives, for what an honest node must never send. */
 final class Conduct {
@@ -16,6 +18,8 @@ final class Conduct {
 
     private final Referee referee;
     private final int node;
+    private final Predicate<EventRef> cannotHaveKnown;
+    private final long[] newestLogged;
     private final Map<Place, Hash> published = new HashMap<>();
 
     /** For each own event and each block of this life, how much of the log must be on disk before it is shown. */
@@ -26,8 +30,14 @@ final class Conduct {
     private long eventsLogged;
     private long eventsSynced;
     private long highestRound = -1;
+    private long epoch;
+    private boolean isExcused;
 
-    Conduct(Referee referee, int node) {
+    /** @param cannotHaveKnown whether nothing could have told the node that it had signed this slot before */
+    Conduct(Referee referee, int node, int nodes, Predicate<EventRef> cannotHaveKnown) {
+        this.cannotHaveKnown = cannotHaveKnown;
+        this.newestLogged = new long[nodes];
+        Arrays.fill(newestLogged, -1);
         this.referee = referee;
         this.node = node;
     }
@@ -40,9 +50,12 @@ final class Conduct {
 
     void logged(Event event, boolean isOwn) {
         eventsLogged++;
+        newestLogged[event.creator()] =
+                Math.max(newestLogged[event.creator()], event.ref().packedSlot());
         if (isOwn) {
             eventNeeds.put(event.ref(), eventsLogged);
-            highestRound = Math.max(highestRound, event.round());
+            highestRound = Math.max(event.epoch() == epoch ? highestRound : -1, event.round());
+            epoch = event.epoch();
         }
     }
 
@@ -54,7 +67,15 @@ final class Conduct {
         shareNeeds.put(height, decidingEvents);
     }
 
+    /** Nothing is expected of a liar. */
+    void excuse() {
+        isExcused = true;
+    }
+
     void sends(Message message, Roster roster) {
+        if (isExcused) {
+            return;
+        }
         if (message instanceof Sketch sketch && sketch.ref().creator() == roster.creatorOf(node)) {
             publishes(sketch.epoch(), sketch.ref());
         } else if (message instanceof Message.Share share
@@ -69,16 +90,25 @@ final class Conduct {
             referee.broken(Promise.P6, "node " + node + " sent " + event + " before it was on disk");
         }
         Hash earlier = published.putIfAbsent(new Place(epoch, event.packedSlot()), event.hash());
-        if (earlier != null && !earlier.equals(event.hash())) {
+        if (earlier != null && !earlier.equals(event.hash()) && !cannotHaveKnown.test(event)) {
             referee.broken(Promise.P6, "node " + node + " forked itself at " + event.slot());
         }
+    }
+
+    boolean hasLoggedThrough(EventRef event) {
+        return newestLogged[event.creator()] >= event.packedSlot();
     }
 
     long eventsLogged() {
         return eventsLogged;
     }
 
-    /** The highest round that the node has signed an event of. */
+    /** That of the node's newest event. */
+    long epoch() {
+        return epoch;
+    }
+
+    /** The highest round that the node has signed an event of, in that epoch. */
     long highestRound() {
         return highestRound;
     }

@@ -114,6 +114,11 @@ final class Crowd {
                 node);
     }
 
+    Errand sendFrom(int node, Action action) {
+        return begin(new Errand(
+                this, Errand.Purpose.MOTION, action, plan.workload().phases().size() - 1, node, node));
+    }
+
     private long nextNumber(int signer) {
         return (long) actionsSigned[signer]++ * crowds + index;
     }
@@ -141,10 +146,13 @@ final class Crowd {
     }
 
     private Errand begin(Errand.Purpose purpose, Action action, int phase, int node) {
-        var errand = new Errand(this, purpose, action, phase, plan.population().homeOf((int) action.signer()), node);
+        return begin(new Errand(this, purpose, action, phase, plan.population().homeOf((int) action.signer()), node));
+    }
+
+    private Errand begin(Errand errand) {
         errandsOpen++;
-        actionBytes += action.bytes().length;
-        send(errand, node);
+        actionBytes += errand.action.bytes().length;
+        send(errand, errand.firstNode);
         awaitRetry(errand);
         return errand;
     }

@@ -57,6 +57,9 @@ final class Desk {
     }
 
     private void reply(Errand errand, Runnable arrival) {
+        if (!machine.middleman().answersClients()) {
+            return;
+        }
         long tripMicros = world.plan().topology().oneWayMicros(machine.id(), errand.homeNode);
         machine.agenda().post(errand.crowd.agenda(), machine.agenda().nowMicros() + tripMicros, Task.of(arrival));
     }

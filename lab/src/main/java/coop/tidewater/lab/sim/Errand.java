@@ -11,7 +11,9 @@ final class Errand {
         /** One of two that compete for one number. */
         RACE,
         /** Sent to one node only, to see that it serves. */
-        PROBE
+        PROBE,
+        /** An operator's. */
+        MOTION
     }
 
     final Crowd crowd;

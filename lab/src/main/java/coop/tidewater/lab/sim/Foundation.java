@@ -44,17 +44,18 @@ record Foundation(
     static Foundation of(Plan plan) {
         var roster = new Roster(
                 0,
-                IntStream.range(0, plan.nodes()).mapToObj(CheapNotary::seatOf).toList());
-        return plan.isRealistic() ? real(plan.population(), roster, upkeepOf(plan.seed())) : standIn(roster);
+IntStream.range(0, plan.membership().founders()).mapToObj(CheapNotary::seatOf).toList());
+Genesis.Discipline discipline = plan.membership().discipline();
+return plan.isRealistic() ? real(plan.population(), roster, discipline, upkeepOf(plan.seed())) : standIn(roster, discipline);
+}
+
+static Upkeep upkeepOf(long seed) {
+return Upkeep.random(new SplittableRandom(~seed));
     }
 
-    static Upkeep upkeepOf(long seed) {
-        return Upkeep.random(new SplittableRandom(~seed));
-    }
-
-    private static Foundation standIn(Roster roster) {
-        var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, Genesis.Discipline.STANDARD, Hash.ZERO);
-        var history = new StandInHistory(genesis, CheapNotary::verifies);
+    private static Foundation standIn(Roster roster, Genesis.Discipline discipline) {
+        var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, discipline, Hash.ZERO);
+        var history = new StandInHistory(genesis, CheapNotary.checker(genesis.hash()));
         return new Foundation(
                 genesis,
                 ReplayLimit.STANDARD,
@@ -63,7 +64,7 @@ record Foundation(
                 _ -> new StandInLogbook());
     }
 
-    private static Foundation real(Population population, Roster roster, Upkeep upkeep) {
+    private static Foundation real(Population population, Roster roster, Genesis.Discipline discipline, Upkeep upkeep) {
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             for (int person = 0; person < population.people(); person++) {
@@ -79,12 +80,13 @@ record Foundation(
             for (int post = 0; post < OLD_POSTS; post++) {
                 founding.addPost(0, post % population.members(), new byte[] {(byte) post});
             }
-            Genesis genesis = founding.finish(NAME, roster, Genesis.Discipline.STANDARD);
+            Genesis genesis = founding.finish(NAME, roster, discipline);
             return new Foundation(
                     genesis,
                     upkeep.replayLimit(),
-                    random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary::verifies, random),
-                    random -> new RealBooks(genesis, new MemoryStore(), upkeep, CheapNotary::verifies, random),
+                    random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary.checker(genesis.hash()), random),
+                    random -> new RealBooks(
+                            genesis, new MemoryStore(), upkeep, CheapNotary.checker(genesis.hash()), random),
                     random -> new RealLogbook(genesis.hash(), random));
         }
     }

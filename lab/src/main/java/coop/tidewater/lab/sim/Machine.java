@@ -8,10 +8,14 @@ import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Clock;
 import coop.tidewater.node.core.Progress;
+import coop.tidewater.node.core.Tally;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Seat;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's computer: what outlasts its process. */
@@ -32,21 +36,37 @@ final class Machine implements Clock {
     private Books books;
     private @Nullable Backup backup;
     private boolean diskIsOriginal = true;
+    private boolean wasRestoredSilently;
     private Middleman middleman = Middleman.NONE;
+    private Middleman courier = Middleman.NONE;
+    private Seat seat;
     private boolean isHonest = true;
     private int reasonsToBeDown = 1;
     private int reasonsToBeFrozen;
     private long clockOffsetMillis;
 
     Machine(World world, int id, Agenda agenda, SplittableRandom random, Logbook logbook, Books books) {
+        this(
+                world,
+                CheapNotary.seatOf(id),
+                agenda,
+                random,
+                world.network().plug(agenda, random.split()),
+                logbook,
+                books);
+    }
+
+    private Machine(
+            World world, Seat seat, Agenda agenda, SplittableRandom random, Port port, Logbook logbook, Books books) {
+        this.seat = seat;
         this.world = world;
-        this.id = id;
+        this.id = seat.id();
         this.agenda = agenda;
         this.random = random;
-        this.port = world.network().plug(agenda, random.split());
+        this.port = port;
         this.logbook = logbook;
         this.books = books;
-        this.conduct = new Conduct(world.referee(), id);
+        this.conduct = new Conduct(world.referee(), id, world.plan().nodes(), this::forkedUnawares);
     }
 
     void start() {
@@ -70,6 +90,48 @@ final class Machine implements Clock {
         }
     }
 
+    void restartAs(Seat newSeat) {
+        stop(false);
+        seat = newSeat;
+        start();
+    }
+
+    /** A second machine with this one's keys, a copy of its disk, and the use of its port. */
+    Machine twin() {
+        return new Machine(world, seat, agenda, random.split(), port, logbook.copy(), books.copy());
+    }
+
+    void startBesideTwin(int nodes) {
+        NodeProcess started = new NodeProcess(world, this);
+        process = started;
+        IntStream.range(0, nodes).filter(peer -> peer != id).forEach(started::connected);
+    }
+
+    void stopBesideTwin() {
+        process().ifPresent(NodeProcess::kill);
+        process = null;
+    }
+
+    /** The port is the first twin's to look after. */
+    void tendLinks() {
+        if (reasonsToBeDown == 0) {
+            port.tend();
+        }
+    }
+
+    /** The middleman stands for the network, so the node stays honest. */
+    void delayBy(Middleman network) {
+        courier = network;
+    }
+
+    Middleman courier() {
+        return courier;
+    }
+
+    Seat seat() {
+        return seat;
+    }
+
     void backUp() {
         backup = new Backup(logbook.copy(), books.copy(), diskIsOriginal);
     }
@@ -80,6 +142,25 @@ final class Machine implements Clock {
         logbook = old.logbook.copy();
         books = old.books.copy();
         diskIsOriginal = old.isOriginal;
+        wasRestoredSilently = true;
+    }
+
+    /**
+     * With an old disk that nobody declared, a network that stands still, and no running peer that holds the slot, a node
+     * sees just what it would see had it never signed, and then it must sign. From here on it counts among the faulty.
+     */
+    private boolean forkedUnawares(EventRef event) {
+        boolean isUnaware = wasRestoredSilently
+                && process()
+                        .filter(running -> running.replica().tally().count(Tally.Mark.STARTS_FROM_DISK) > 0)
+                        .isPresent()
+                && world.machines().stream()
+                        .filter(peer -> peer != this && peer.process != null && peer.reasonsToBeFrozen == 0)
+                        .noneMatch(peer -> peer.conduct.hasLoggedThrough(event));
+        if (isUnaware) {
+            corrupt(Middleman.NONE);
+        }
+        return isUnaware;
     }
 
     /** Only while it is down. */
@@ -107,8 +188,10 @@ final class Machine implements Clock {
     }
 
     void corrupt(Middleman liar) {
+        middleman.end();
         middleman = liar;
         isHonest = false;
+        conduct.excuse();
     }
 
     /** A client's request has arrived. With nobody to take it, it is lost. */

@@ -60,7 +60,7 @@ final class NodeProcess implements Effects, Port.Listener {
         this.agenda = machine.agenda();
         this.costs = world.plan().costs();
         this.books = machine.books();
-        this.notary = new WatchedNotary(new CheapNotary(CheapNotary.seatOf(machine.id())));
+        this.notary = new WatchedNotary(new CheapNotary(machine.seat()));
         Books.Head head = books.open();
         roster = head.nextRoster();
         toLinks = machine.port()::send;
@@ -75,7 +75,8 @@ final class NodeProcess implements Effects, Port.Listener {
                 machine.diskIsOriginal(),
                 machine.random().nextLong());
         replica = new Replica(start, world.settings(), notary, machine, this);
-        toReplica = replica::receive;
+        Middleman.Channel receiver = replica::receive;
+        toReplica = (peer, message) -> machine.middleman().incoming(peer, message, receiver);
         restorer = new Restorer(books, input -> {
             input.accept(replica);
             tickSoon();
@@ -119,7 +120,7 @@ final class NodeProcess implements Effects, Port.Listener {
     }
 
     private void tendLinks() {
-        machine.port().tend();
+        machine.tendLinks();
         if (withheldMark > 0) {
             sync(withheldMark);
         }
@@ -169,7 +170,7 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void received(int peer, Message message) {
-        machine.middleman().incoming(peer, message, toReplica);
+        machine.courier().incoming(peer, message, toReplica);
         tickSoon();
     }
 
@@ -217,6 +218,7 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void log(Event event) {
+        machine.courier().logged(event);
         machine.middleman().logged(event);
         scribe.append(event, notary.hasJustSigned(event));
     }

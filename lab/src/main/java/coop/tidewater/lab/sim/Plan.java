@@ -30,7 +30,8 @@ record Plan(
         long startMicros,
         List<Spell> spells,
         int watchedNode,
-        double watchedShare) {
+        double watchedShare,
+        Membership membership) {
 
     /** A trouble, and for how long. */
     record Spell(long fromMicros, long untilMicros, Trouble trouble) {}
@@ -54,8 +55,8 @@ record Plan(
 
     @Override
     public String toString() {
-        return "seed %d: %d nodes, %s, %s, %s, %s%n"
-                        .formatted(seed, nodes(), rules, pace.apply(nodes()), costs, topology.access())
+        return "seed %d: %d nodes, %s, %s, %s, %s%n  %s%n"
+                        .formatted(seed, nodes(), rules, pace.apply(nodes()), costs, topology.access(), membership)
                 + spells.stream()
                         .sorted(Comparator.comparingLong(Spell::fromMicros))
                         .map(spell -> "  %.3f s to %.3f s: %s"

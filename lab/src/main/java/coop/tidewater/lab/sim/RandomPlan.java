@@ -8,7 +8,9 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.core.Pace;
+import coop.tidewater.protocol.state.Governance;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -59,9 +61,15 @@ final class RandomPlan {
         long startMicros = Micros.ofMillis(dice.from(0, 3_000));
         long endMicros = startMicros + Micros.ofSeconds(seconds);
         var spells = new ArrayList<>(new RandomTroubles(dice, nodes, topology, endMicros).draw());
-        if (dice.chance(0.4)) {
+        boolean losesDisks = dice.chance(0.4);
+        if (losesDisks) {
             spells.addAll(new RandomReturns(dice, nodes, endMicros).draw());
         }
+        // Dice of their own, so that a new kind of lie leaves the rest of each seed's plan as it was.
+        var lies = new RandomLies(new Dice(new SplittableRandom(~seed).split()), nodes, endMicros);
+        List<Integer> liars = losesDisks ? List.of() : lies.liars();
+        spells.addAll(lies.spells(liars));
+        int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
         return new Plan(
                 seed,
                 new Population(workload, nodes),
@@ -73,7 +81,8 @@ final class RandomPlan {
                 startMicros,
                 spells,
                 0,
-                dice.chance(0.2) ? 0.5 : 0);
+                dice.chance(0.2) ? 0.5 : 0,
+                lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1));
     }
 
     private Rules rules() {

@@ -1,9 +1,12 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Shuffles;
@@ -18,7 +21,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 
-/** The named runs. All are on the target's links, with the population and the traffic of workloads/peak.json. */
+/** The named runs. All are on the target's links, and all but one have the population and the traffic of workloads/peak.json. */
 enum Scenario {
     PEAK,
     /** As many nodes as may be are killed as the peak begins, and restart as it ends. */
@@ -33,6 +36,16 @@ enum Scenario {
     WEAK_UPLINK,
     /** A tenth of the nodes, down from the start, come back together a sixth into the peak, and fetch what 20 minutes of it change. */
     RETURN,
+    /** Forgers, withholders, forkers and a fork bomb set in one after another, as in workloads/liars.json. */
+    LIARS,
+    /** As many nodes as may be build fork bombs. */
+    FORK_BOMB,
+    /** As many nodes as may be fork each of their events three ways. */
+    FORK,
+    /** As many nodes as may be withhold. */
+    WITHHOLD,
+    /** As many nodes as may be make events at twice the pace, and show each second's to one peer. */
+    HOARD,
     /** The network is split in half for ten minutes, under normal load. */
     STALL;
 
@@ -52,7 +65,7 @@ enum Scenario {
 
     /** In every scenario's workload, the trouble lasts through the second of three phases. */
     Workload workload(Path folder, double peakSeconds) {
-        Workload peak = Workload.read(folder.resolve("peak.json"));
+        Workload peak = Workload.read(folder.resolve(this == LIARS ? "liars.json" : "peak.json"));
         if (this != STALL) {
             double timeFactor =
                     peakSeconds / peak.phases().get(peak.peakPhase()).seconds();
@@ -98,9 +111,19 @@ enum Scenario {
                 tuning.costs(),
                 false,
                 START_MICROS,
-                spells,
+                this == LIARS ? lies(population) : spells,
                 watched,
-                this == HOT_NODE ? 0.2 : 0);
+                this == HOT_NODE ? 0.2 : 0,
+                Membership.of(nodes, tuning.discipline()));
+    }
+
+    private static List<Plan.Spell> lies(Population population) {
+        return FaultPlan.of(population).strikes().stream()
+                .map(strike -> new Plan.Spell(
+                        START_MICROS + Micros.ofSeconds(strike.fault().atSeconds()),
+                        START_MICROS + Micros.ofSeconds(strike.fault().endSeconds()),
+                        Trouble.Lie.of((Fault.Lie) strike.fault().effect(), strike.nodes())))
+                .toList();
     }
 
     private List<Trouble> troubles(int nodes, int watched, RandomGenerator random) {
@@ -112,7 +135,11 @@ enum Scenario {
                 .limit(third.size())
                 .toList();
         return switch (this) {
-            case PEAK -> List.of();
+            case PEAK, LIARS -> List.of();
+            case FORK_BOMB -> List.of(Trouble.Lie.of(new Fault.ForkBomb(), third));
+            case FORK -> List.of(Trouble.Lie.of(new Fault.Fork(3), third));
+            case WITHHOLD -> List.of(Trouble.Lie.of(new Fault.Withhold(), third));
+            case HOARD -> List.of(new Trouble.Lie(third, "hoarding", insider -> new Hoarder(insider, 2, 10)));
             case THIRD_DOWN -> List.of(new Trouble.Crash(third, false));
             case RETURN ->
                 List.of(new Trouble.LostDisk(

@@ -25,6 +25,7 @@ final class Simulation {
     private final Scheduler scheduler;
     private final World world;
     private final Chronicle chronicle;
+    private final Operators operators;
 
     /** What happens to the world from outside, by time. */
     private final TreeMap<Long, List<Runnable>> cues = new TreeMap<>();
@@ -33,6 +34,7 @@ final class Simulation {
         this.plan = plan;
         this.scheduler = scheduler;
         this.world = new World(plan, scheduler);
+        this.operators = new Operators(world);
         this.chronicle = new Chronicle(world, onlooker);
         cue(0, () -> world.machines().forEach(Machine::start));
         for (Plan.Spell spell : plan.spells()) {
@@ -85,21 +87,26 @@ final class Simulation {
                 cues.pollFirstEntry().getValue().forEach(Runnable::run);
             }
             scheduler.runUntil(lookMicros);
-            world.referee().sawRound(world.highestRound());
+            world.referee().sawRound(foundersRound());
+            operators.meet(lookMicros);
             chronicle.look(lookMicros);
         }
         return true;
     }
 
     private Optional<String> unfinishedBusiness() {
-        long finalPosition = world.honestMachines().stream()
+        if (!operators.areDone()) {
+            return Optional.of("the operators had not got their motions through");
+        }
+        long finalPosition = world.machines().stream()
                 .mapToLong(machine -> machine.books().certified().position())
                 .max()
                 .orElseThrow();
         for (Machine machine : world.honestMachines()) {
             Progress progress = machine.progress().orElseThrow();
-            boolean isAuthoring =
-                    progress.waitingFor().isEmpty() && machine.conduct().highestRound() >= progress.decidedRound();
+            boolean isAuthoring = progress.waitingFor().isEmpty()
+                    && machine.conduct().epoch() == progress.epoch()
+                    && machine.conduct().highestRound() >= progress.decidedRound();
             if (!isAuthoring || machine.books().certified().position() < finalPosition) {
                 return Optional.of("node " + machine.id() + " was not keeping up: " + progress);
             }
@@ -115,7 +122,15 @@ final class Simulation {
     private void regroup(Consumer<World> change) {
         change.accept(world);
         boolean hasSupermajority = world.network().largestGroup() >= Roster.supermajority(plan.nodes());
-        world.referee().regrouped(hasSupermajority, world.highestRound());
+        world.referee().regrouped(hasSupermajority, foundersRound());
+    }
+
+    /** The highest round while every node has a seat in the first roster. After that, groups cannot simply be counted. */
+    private long foundersRound() {
+        boolean isFirstRoster = plan.membership().founders() == plan.nodes()
+                && world.machines().stream()
+                        .allMatch(machine -> machine.conduct().epoch() == 0);
+        return isFirstRoster ? world.highestRound() : -1;
     }
 
     private boolean isSound() {

@@ -2,12 +2,14 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.liar.VoteSplitter;
 import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.workload.Fault;
 import java.util.List;
 import java.util.function.Function;
 
 /** Something that can be wrong for a while. Troubles may overlap, and begin and end only between windows. */
-sealed interface Trouble {
+interface Trouble {
     /** Those that count as under a fault meanwhile. */
     List<Integer> nodes();
 
@@ -159,8 +161,35 @@ sealed interface Trouble {
         }
     }
 
+    /** The network delays events so as to split the votes. No node is at fault. */
+    record SplitVotes() implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines().forEach(machine -> machine.delayBy(new VoteSplitter(new Mole(world, machine))));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines().forEach(machine -> machine.delayBy(Middleman.NONE));
+        }
+    }
+
     /** The nodes' messages pass through a middleman. From then on the nodes no longer count as honest. */
-    record Lie(List<Integer> nodes, Function<Insider, Middleman> liar) implements Trouble {
+    record Lie(List<Integer> nodes, String name, Function<Insider, Middleman> liar) implements Trouble {
+        static Lie of(Fault.Lie lie, List<Integer> gang) {
+            return new Lie(gang, lie.toString(), insider -> Middleman.of(lie, gang, insider));
+        }
+
+        @Override
+        public String toString() {
+            return "Lie[nodes=" + nodes + ", " + name + "]";
+        }
+
         @Override
         public void begin(World world) {
             world.machines(nodes).forEach(machine -> machine.corrupt(liar.apply(new Mole(world, machine))));

@@ -4,6 +4,7 @@ import coop.tidewater.hashgraph.Judges;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Pace;
+import coop.tidewater.protocol.Genesis;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,15 @@ final class Tuning {
     @Option(names = "--apply-micros", description = "Tuning: the time to apply one action (default: ${DEFAULT-VALUE}).")
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
+    @Option(names = "--no-suspension", description = "Tuning: proved liars keep their seats.")
+    boolean keepsLiars;
+
+    Genesis.Discipline discipline() {
+        return keepsLiars ? Genesis.Discipline.OFF : Genesis.Discipline.STANDARD;
+    }
+
     boolean isStandard() {
-        return fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
+        return !keepsLiars && fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
     }
 
     Pace pace(int rosterSize) {

@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,8 +22,7 @@ final class Verdicts {
                 ? known
                 : byEvent.computeIfAbsent(
                         event.hash(),
-                        _ -> event.payload().items().stream()
-                                .map(item -> CheckedItem.of(item, network, roster, CheapNotary::verifies))
-                                .noneMatch(CheckedItem.Forged.class::isInstance));
+                        _ -> CheapNotary.checker(network).apply(event, roster).evidence().stream()
+                                .noneMatch(Evidence.Forgery.class::isInstance));
     }
 }

@@ -116,7 +116,7 @@ class ComingBackTest {
     }
 
     private Result runWatchedBy(Function<Insider, Middleman> watcher) {
-        return script.during(0.1, LIVES * LIFE_SECONDS, new Trouble.Lie(List.of(0), watcher))
+        return script.during(0.1, LIVES * LIFE_SECONDS, new Trouble.Lie(List.of(0), "watching", watcher))
                 .run((int) (LIVES * LIFE_SECONDS));
     }
 

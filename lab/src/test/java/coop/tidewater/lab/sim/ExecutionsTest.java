@@ -62,7 +62,7 @@ class ExecutionsTest {
             }
         };
         Result result = new Script(4)
-                .during(3, 8, new Trouble.Lie(List.of(0), _ -> withholder))
+                .during(3, 8, new Trouble.Lie(List.of(0), "withholding", _ -> withholder))
                 .run(8);
 
         assertThat(result.violations()).isEmpty();

@@ -6,6 +6,7 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.core.Pace;
+import coop.tidewater.protocol.Genesis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,10 @@ final class Script {
     private final long seed;
     private final List<Plan.Spell> spells = new ArrayList<>();
 
+    private final List<Membership.Motion> motions = new ArrayList<>();
+    private Rules rules = Rules.STANDARD;
+    private Genesis.Discipline discipline = Genesis.Discipline.STANDARD;
+
     Script(int nodes) {
         this(nodes, 1);
     }
@@ -39,6 +44,21 @@ final class Script {
         return this;
     }
 
+    Script withDepth(int depth) {
+        rules = new Rules(depth, rules.coinPeriod(), rules.judges());
+        return this;
+    }
+
+    Script withoutSuspension() {
+        discipline = Genesis.Discipline.OFF;
+        return this;
+    }
+
+    Script moving(double seconds, Membership.Kind kind, int node) {
+        motions.add(new Membership.Motion(Micros.ofSeconds(seconds), kind, node));
+        return this;
+    }
+
     Result run(int seconds) {
         return run(seconds, _ -> {});
     }
@@ -46,7 +66,7 @@ final class Script {
     Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
         var population = new Population(Workload.parse(WORKLOAD.formatted(seconds)), nodes);
         var plan = new Plan(
-                seed, population, Rules.STANDARD, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0);
+seed, population, rules, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0, new Membership(nodes, discipline, motions));
         return Simulation.run(plan, 1, onlooker);
     }
 }

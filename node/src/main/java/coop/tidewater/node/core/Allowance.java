@@ -12,6 +12,13 @@ final class Allowance {
         return balance;
     }
 
+    /** Spends the amount, unless nothing is left. */
+    boolean take(double amount, long nowMillis, double perSecond, double most) {
+        boolean isLeft = refill(nowMillis, perSecond, most) > 0;
+        spend(isLeft ? amount : 0);
+        return isLeft;
+    }
+
     void spend(double amount) {
         balance -= amount;
     }

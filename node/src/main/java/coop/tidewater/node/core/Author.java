@@ -212,7 +212,10 @@ final class Author {
         }
         for (int creator = 0; creator < roster.size() && context.nowMillis() < awaitedUntilMillis; creator++) {
             Event tip = tips.of(creator);
-            if (tip != null && tip.round() == round - 2 && creator != self && !tips.isForker(creator)) {
+            if (tip != null
+                    && tip.round() == round - 2
+                    && creator != self
+                    && tips.mayName(creator, context.nowMillis())) {
                 return true;
             }
         }
@@ -226,7 +229,7 @@ final class Author {
         for (int creator = 0; creator < roster.size(); creator++) {
             Event tip = tips.of(creator);
             boolean isNews = tip != null && tip.ref().packedSlot() > namedSlots[creator] && tip.round() >= oldestRound;
-            if (tip != null && isNews && creator != self && !tips.isForker(creator)) {
+            if (tip != null && isNews && creator != self && tips.mayName(creator, context.nowMillis())) {
                 parents.add(tip.ref());
             }
         }

@@ -2,14 +2,16 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Item;
-import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /** Items that this node carries once, in its next event, with no further duty: peers' parcels, and proofs of forks. */
 final class Cargo {
     private final Context context;
     private final Uplink uplink;
-    private final ArrayDeque<Item> items = new ArrayDeque<>();
+    private final LinkedHashSet<Item> items = new LinkedHashSet<>();
+    private final IdentityHashMap<Message.Parcel, Peer> senders = new IdentityHashMap<>();
 
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
@@ -29,10 +31,20 @@ final class Cargo {
 
     /** A bad signature in its event would have this node suspended, so it takes nobody's word for a parcel. */
     void askedToCarry(int peer, Message.Parcel parcel, boolean isAuthoring) {
-        if (isAuthoring && sizeBytes < uplink.cargoBytesPerEvent() && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
+        Peer sender = context.peers().get(peer);
+        long now = context.nowMillis();
+        boolean isHeard = sender.declinedUntilMillis <= now
+                && sender.isCredible(now)
+                && !parcel.items().isEmpty();
+        if (isHeard
+                && isAuthoring
+                && sizeBytes < uplink.cargoBytesPerEvent()
+                && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
             sizeBytes += parcel.sizeBytes();
+            senders.put(parcel, sender);
             context.effects().screen(parcel);
         } else {
+            sender.declinedUntilMillis = isHeard ? now + uplink.eventMillis() : sender.declinedUntilMillis;
             context.tally().add(Mark.PARCELS_DECLINED);
             context.effects().send(peer, new Message.Declined(parcel.number()));
         }
@@ -41,11 +53,15 @@ final class Cargo {
     void screened(Message.Parcel parcel, List<Item> wellSigned) {
         sizeBytes -= parcel.sizeBytes();
         wellSigned.forEach(this::add);
+        Peer sender = senders.remove(parcel);
+        if (sender != null && wellSigned.size() < parcel.items().size()) {
+            sender.offended(parcel.items().size());
+            context.tally().add(Mark.PARCELS_SPOILED);
+        }
     }
 
     void add(Item item) {
-        items.addLast(item);
-        sizeBytes += item.encodedBytes();
+        sizeBytes += items.add(item) ? item.encodedBytes() : 0;
     }
 
     /** Moves items until they reach {@code enoughBytes}, but never more than {@code maxBytes}. Returns their size. */

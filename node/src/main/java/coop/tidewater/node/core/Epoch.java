@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One roster's graph, and the gossip that grows it. A change of roster drops all of this and starts at round 0. */
@@ -27,13 +26,8 @@ final class Epoch implements Intake.Listener {
 
     private static final int HEAVY_BLOCK_ACTIONS = 2_000;
 
-    /** Finders of a fork take turns at this interval, so that the proof is not ordered once for each of them. */
-    private static final int ACCUSATION_TURN_MILLIS = 100;
-
     /** What the epoch's parts have in common. */
     record Parts(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Chain chain, Outbox outbox) {}
-
-    private record Accusation(ForkProof proof, long dueMillis) {}
 
     private final Context context;
     private final Roster roster;
@@ -45,14 +39,13 @@ final class Epoch implements Intake.Listener {
     private final Gossip gossip;
     private final Gate gate;
     private final Vouching vouching;
+    private final Forkers forkers;
     private final int self;
 
     /** Absent if this node has no seat. */
     private final @Nullable Author author;
 
     private final ArrayDeque<EventRef> unorderedOwn = new ArrayDeque<>();
-    private final PriorityQueue<Accusation> accusations =
-            new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
     private long certifiedRound = -1;
     private long advancedRound = -1;
     private long advancedMillis;
@@ -88,6 +81,7 @@ final class Epoch implements Intake.Listener {
         }
         gossip = new Gossip(parts, this::signedRound);
         vouching = new Vouching(parts);
+        forkers = new Forkers(parts);
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
@@ -163,6 +157,10 @@ final class Epoch implements Intake.Listener {
         }
     }
 
+    void receive(int peer, Message.Warning warning) {
+        intake.warned(peer, warning.proof());
+    }
+
     void receive(int peer, Message.Status status) {
         if (status.epoch() == roster.epoch()) {
             intake.compare(peer, status.tips());
@@ -194,9 +192,14 @@ final class Epoch implements Intake.Listener {
         if (!isLogged) {
             context.effects().log(event);
         }
+        if (event.round() > certifiedRound) {
+            forkers.admitted(event);
+        }
         if (!event.payload().isEmpty()) {
             vouching.admitted(event);
-            outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
+            if (!tips.isForker(event.creator())) {
+outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
+}
             if (author != null) {
                 author.hurryThrough(event.round());
             }
@@ -208,17 +211,13 @@ final class Epoch implements Intake.Listener {
 
     @Override
     public void caughtForking(ForkProof proof) {
-        context.tally().add(Mark.FORKERS_FOUND);
-        long turn = Math.floorMod(self - proof.creator() - 1, roster.size());
-        accusations.add(new Accusation(proof, context.nowMillis() + turn * ACCUSATION_TURN_MILLIS));
+        forkers.caught(proof);
     }
 
     long tick(CatchUp catchUp) {
         long now = context.nowMillis();
         raiseFloor();
-        while (!accusations.isEmpty() && accusations.peek().dueMillis() <= now) {
-            outbox.cargo().add(accusations.remove().proof().toItem());
-        }
+        forkers.tick();
         long next = author == null ? Long.MAX_VALUE : author.tick(catchUp.isCurrent());
         handOverOrdered();
         if (graph.highestRound() > advancedRound) {
@@ -276,6 +275,8 @@ final class Epoch implements Intake.Listener {
         Event tip = tips.of(creator);
         return graph.highestRound() < chain.certifiedRound()
                 ? peer.height >= chain.certified().height() - LIVELY_ROUNDS
-                : tip != null && tip.round() >= graph.highestRound() - LIVELY_ROUNDS && !tips.isForker(creator);
+                : tip != null
+                        && tip.round() >= graph.highestRound() - LIVELY_ROUNDS
+                        && tips.mayName(creator, context.nowMillis());
     }
 }

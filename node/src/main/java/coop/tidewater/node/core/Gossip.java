@@ -68,6 +68,7 @@ final class Gossip {
     }
 
     void sendStatus(int peer) {
+        context.peers().get(peer).sentStatus(context.nowMillis());
         int creator = roster.creatorOf(peer);
         var yourNewest =
                 Optional.ofNullable(creator < 0 ? null : tips.of(creator)).map(Event::signedHeader);

@@ -2,6 +2,7 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
@@ -9,9 +10,13 @@ import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, with all their parents, and forks only if needed. */
@@ -23,14 +28,11 @@ final class Intake {
     private static final int MAX_WAIT_MILLIS = 30_000;
 
     private static final int SWEEP_MILLIS = 1_000;
+    private static final int RECONSIDER_MILLIS = 50;
+    private static final int FORKERS_GRACE_MILLIS = 3_000;
 
     /** Events further than this above everything held are dropped unread. Blocks or pulls will bring the node closer. */
     private static final int HORIZON_ROUNDS = 100;
-
-    /** Second events for a slot that one peer may bring. A limit, never evidence: honest nodes relay forks too. */
-    private static final int FORKS_PER_SECOND = 20;
-
-    private static final int FORKS_AT_ONCE = 200;
 
     /** What the rest of the replica does with the intake's findings. */
     interface Listener {
@@ -46,12 +48,16 @@ final class Intake {
     private final Listener listener;
     private final Orphans orphans;
     private final Repair repair;
+    private final Budgets budgets;
     private final Queue<Orphan> ready = new ArrayDeque<>();
 
     /** Names of events just below the floor, by slot, kept while catching up: bare sketches above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
     private long sweptMillis;
+    private boolean lackedSponsor;
+    private boolean hasNewForker;
+    private long reconsideredMillis;
 
     Intake(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Listener listener) {
         this.context = context;
@@ -59,8 +65,9 @@ final class Intake {
         this.graph = graph;
         this.tips = tips;
         this.listener = listener;
+        this.budgets = new Budgets(context, roster.size(), pace, tips);
         this.orphans = new Orphans(roster.size());
-        this.repair = new Repair(context, roster, pace, orphans);
+        this.repair = new Repair(context, roster, pace, tips, orphans);
     }
 
     int eventsWaiting() {
@@ -77,17 +84,16 @@ final class Intake {
             return;
         }
         Orphan copy = orphans.find(ref);
+        Peer bringer = context.peers().get(peer);
         if (graph.find(ref) != null || (copy != null && !tellsMore(sketch, copy))) {
             context.tally().add(Mark.EVENTS_DUPLICATE);
-        } else if (!Limits.allow(sketch, roster.size()) || !isSigned(sketch)) {
+        } else if (!bringer.isCredible(context.nowMillis()) || !Limits.allow(sketch, roster.size())) {
             context.tally().add(Mark.EVENTS_REJECTED);
-        } else if (copy == null && !mayTake(peer, sketch)) {
-            context.tally().add(Mark.EVENTS_OVER_LIMIT);
-        } else {
-            if (copy != null) {
-                orphans.remove(copy);
-            }
-            take(new Orphan(sketch, peer, context.nowMillis()));
+        } else if (copy == null) {
+            consider(bringer, sketch);
+        } else if (isSigned(bringer, sketch)) {
+            orphans.remove(copy);
+            take(new Orphan(sketch, peer, copy.sponsor, context.nowMillis()));
         }
     }
 
@@ -95,35 +101,79 @@ final class Intake {
         return sketch.wholeEvent() != null && copy.sketch.wholeEvent() == null;
     }
 
-    private boolean isSigned(Sketch sketch) {
+    /**
+     * The signature is checked after the budget, so that a flood costs little, and before the payment, so that nobody can
+     * spend another's. Dropping is never final: as long as something depends on the event, it is pulled again.
+     */
+    private void consider(Peer bringer, Sketch sketch) {
         EventRef ref = sketch.ref();
-        return sketch.isKnownToBeSignedBy(roster.seat(ref.creator()).nodeKey())
-                || context.notary()
-                        .isEventSignedBy(
-                                roster.seat(ref.creator()),
-                                ref.hash(),
-                                sketch.signed().signature());
+        SignedHeader rival = tips.isForker(ref.creator()) ? null : rivalOf(ref);
+        if (rival != null && isSigned(bringer, sketch)) {
+            caught(new ForkProof(rival, sketch.signed()));
+        }
+        boolean paysItself = mayPayItself(ref);
+        int sponsor = paysItself ? ref.creator() : sponsorOf(ref);
+        if (sponsor < 0) {
+            context.tally().add(Mark.EVENTS_OVER_LIMIT);
+        } else if (isSigned(bringer, sketch)) {
+            if (paysItself) {
+                budgets.payOwn(sketch);
+            } else {
+                budgets.sponsor(sponsor, sketch);
+                context.tally().add(Mark.EVENTS_SPONSORED);
+            }
+            take(new Orphan(sketch, bringer.id, sponsor, context.nowMillis()));
+        }
     }
 
-    /** Dropping is never final: as long as something depends on the event, it is pulled again. */
-    private boolean mayTake(int peer, Sketch sketch) {
-        EventRef ref = sketch.ref();
-        SignedHeader rival = rivalOf(ref);
-        if (rival != null && !tips.isForker(ref.creator())) {
-            tips.caughtForking(ref.creator());
-            listener.caughtForking(new ForkProof(rival, sketch.signed()));
+    /** A creator that needs the event and can pay for it, or -1. */
+    private int sponsorOf(EventRef ref) {
+        int sponsor = repair.dependentsOf(ref)
+                .map(orphan -> orphan.sponsor)
+                .filter(creator -> creator != ref.creator())
+                .max(Comparator.comparingDouble(budgets::sponsorsBalance))
+                .filter(richest -> budgets.sponsorsBalance(richest) > 0)
+                .orElse(-1);
+        lackedSponsor |= sponsor < 0;
+        return sponsor;
+    }
+
+    private boolean isSigned(Peer bringer, Sketch sketch) {
+        return sketch.isKnownToBeSignedBy(roster.seat(sketch.ref().creator()).nodeKey())
+                || isSigned(bringer, sketch.signed(), sketch.ref().hash());
+    }
+
+    private boolean isSigned(Peer bringer, SignedHeader signed, Hash hash) {
+        boolean isSigned = context.notary()
+                .isEventSignedBy(roster.seat(signed.header().slot().creator()), hash, signed.signature());
+        if (!isSigned) {
+            bringer.offended(1);
+            context.tally().add(Mark.EVENTS_REJECTED);
         }
-        if (tips.isForker(ref.creator()) && !repair.isWanted(ref)) {
-            return false;
+        return isSigned;
+    }
+
+    void warned(int peer, ForkProof proof) {
+        Peer bringer = context.peers().get(peer);
+        if (proof.conflictsIn(roster)
+                && !tips.isForker(proof.creator())
+                && bringer.isCredible(context.nowMillis())
+                && proof.holds(
+                        roster,
+                        (_, signed) -> isSigned(bringer, signed, signed.header().hash(context.network())))) {
+            caught(proof);
         }
-        if (rival != null) {
-            Allowance forks = context.peers().get(peer).broughtForks;
-            if (forks.refill(context.nowMillis(), FORKS_PER_SECOND, FORKS_AT_ONCE) < 1) {
-                return false;
-            }
-            forks.spend(1);
-        }
-        return true;
+    }
+
+    /**
+     * Until all have heard of a fork, some go on naming the forker. Its events are taken meanwhile, one for each slot, since
+     * pulling them afterwards would hold up those nodes' events for a round trip each.
+     */
+    private boolean mayPayItself(EventRef ref) {
+        int creator = ref.creator();
+        boolean isOfUse = !tips.isForker(creator)
+                || (rivalOf(ref) == null && (context.nowMillis() - tips.caughtMillis(creator) < FORKERS_GRACE_MILLIS));
+        return isOfUse && budgets.canPayOwn(creator);
     }
 
     private @Nullable SignedHeader rivalOf(EventRef ref) {
@@ -138,7 +188,11 @@ final class Intake {
     /** Takes an event that this node logged: one of its own just now, or any before it last stopped. */
     void recover(Event event) {
         if (event.round() >= graph.floor() && graph.find(event.ref()) == null && orphans.find(event.ref()) == null) {
-            take(new Orphan(Sketch.whole(event), Orphan.FROM_LOG, context.nowMillis()));
+            SignedHeader rival = tips.isForker(event.creator()) ? null : rivalOf(event.ref());
+            if (rival != null) {
+                caught(new ForkProof(rival, event.signedHeader()));
+            }
+            take(new Orphan(Sketch.whole(event), Orphan.FROM_LOG, event.creator(), context.nowMillis()));
         }
     }
 
@@ -181,6 +235,7 @@ final class Intake {
         Event whole = sketch.wholeEvent();
         var parents = new EventRef[sketch.parentCount()];
         boolean isNamed = true;
+        orphan.awaited.clear();
         for (int i = 0; i < parents.length; i++) {
             long slot = sketch.parentSlot(i);
             if (Slot.roundOf(slot) < graph.floor()) {
@@ -191,15 +246,16 @@ final class Intake {
             Event first = graph.first(slot);
             if (first != null && (whole == null || graph.find(whole.parents().get(i)) != null)) {
                 parents[i] = first.ref();
-            } else if (!await(
-                    first == null || whole == null
-                            ? Want.any(slot)
-                            : Want.exactly(whole.parents().get(i)),
-                    orphan)) {
+            } else if (!await(wantFor(orphan, i), orphan) || !repair.hasRoomFor(orphan.bringer)) {
                 return null;
             }
         }
         if (orphan.gaps > 0) {
+            // It will probably not match. Finding that out only once its parents are in would take a round trip for
+            // each layer.
+            if (whole == null && namesAForker(sketch)) {
+                await(Want.exactly(sketch.ref()), orphan);
+            }
             return null;
         }
         Event event = whole != null ? whole : isNamed ? sketch.complete(parents) : null;
@@ -207,6 +263,40 @@ final class Intake {
             await(Want.exactly(sketch.ref()), orphan);
         }
         return event;
+    }
+
+    private boolean namesAForker(Sketch sketch) {
+        return tips.hasForkers()
+                && !tips.isForker(sketch.ref().creator())
+                && IntStream.range(0, sketch.parentCount())
+                        .anyMatch(parent -> tips.isForker(Slot.creatorOf(sketch.parentSlot(parent))));
+    }
+
+    /** Orphans that began to wait before a fork was known have asked for too little. */
+    private void reconsider() {
+        hasNewForker = false;
+        reconsideredMillis = context.nowMillis();
+        for (Orphan old : orphans.where(orphan ->
+                namesAForker(orphan.sketch) || tips.isForker(orphan.sketch.ref().creator()))) {
+            orphans.remove(old);
+            ready.add(new Orphan(old.sketch, old.bringer, old.sponsor, old.arrivedMillis));
+        }
+        admitReady();
+    }
+
+    private void caught(ForkProof proof) {
+        listener.caughtForking(proof);
+        hasNewForker = true;
+    }
+
+    /** Only a whole sketch tells a parent's hash. A bare one that needs it has to be pulled whole first. */
+    private Want wantFor(Orphan child, int parent) {
+        long slot = child.sketch.parentSlot(parent);
+        Event whole = child.sketch.wholeEvent();
+        if (graph.first(slot) == null && !tips.isForker(Slot.creatorOf(slot))) {
+            return Want.any(slot);
+        }
+        return Want.exactly(whole == null ? child.sketch.ref() : whole.parents().get(parent));
     }
 
     private boolean await(Want want, Orphan orphan) {
@@ -217,7 +307,7 @@ final class Intake {
         boolean isFarAhead = Slot.indexOf(want.packedSlot()) >= 2 && graph.first(want.packedSlot() - 2) == null;
         if ((want.round() < graph.decidedRound() || isFarAhead)
                 && Slot.creatorOf(want.packedSlot()) == orphan.sketch.ref().creator()) {
-            pullChainAtOnce(want.packedSlot());
+            pullChainAtOnce(want.packedSlot(), orphan.bringer);
         }
         repair.need(want, orphan);
         return true;
@@ -227,7 +317,7 @@ final class Intake {
      * An event of a decided round, or one far beyond its creator's last, is not on its way, and nor are those before it. Found one by one, a round trip each,
      * they could take longer than the orphans above them are kept.
      */
-    private void pullChainAtOnce(long newestSlot) {
+    private void pullChainAtOnce(long newestSlot, int bringer) {
         long witness = Slot.pack(Slot.creatorOf(newestSlot), Slot.roundOf(newestSlot), 0);
         long oldestSlot = Math.max(witness, newestSlot - Limits.FREE_EVENTS_PER_ROUND);
         for (long slot = newestSlot;
@@ -235,7 +325,7 @@ final class Intake {
                         && graph.first(slot) == null
                         && orphans.at(slot).isEmpty();
                 slot--) {
-            repair.missed(slot);
+            repair.missed(slot, bringer);
         }
     }
 
@@ -283,14 +373,33 @@ final class Intake {
         admitReady();
     }
 
+    /** An orphan's sponsor may be a liar that keeps its budget empty, while an honest creator waits further up. */
+    private void findRicherSponsors() {
+        lackedSponsor = false;
+        var roots = new ArrayList<>(
+                orphans.where(orphan -> !tips.isForker(orphan.sketch.ref().creator())));
+        Collections.shuffle(roots, context.random());
+        roots.sort(Comparator.comparingDouble(
+                orphan -> -budgets.sponsorsBalance(orphan.sketch.ref().creator())));
+        orphans.responsor(roots);
+    }
+
     long tick(long pullFromRound) {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
             orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG
                             && now - orphan.arrivedMillis > MAX_WAIT_MILLIS
-                            && !repair.isWanted(orphan.sketch.ref()))
+                            && repair.dependentsOf(orphan.sketch.ref())
+                                    .findAny()
+                                    .isEmpty())
                     .forEach(orphans::remove);
+            if (lackedSponsor) {
+                findRicherSponsors();
+            }
+        }
+        if (hasNewForker && now - reconsideredMillis >= RECONSIDER_MILLIS) {
+            reconsider();
         }
         return repair.tick(pullFromRound);
     }

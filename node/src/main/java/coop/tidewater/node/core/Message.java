@@ -5,6 +5,7 @@ import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
@@ -22,6 +23,7 @@ public sealed interface Message
         permits Sketch,
                 Vouch,
                 Message.Pull,
+                Message.Warning,
                 Message.Status,
                 Message.Echo,
                 Message.Parcel,
@@ -40,6 +42,7 @@ public sealed interface Message
     int FETCH = 9;
     int BLOCKS = 10;
     int VOUCH = 11;
+    int WARNING = 12;
     int ASK_OFFER = 20;
     int OFFER = 21;
     int ASK_EPOCHS = 22;
@@ -55,6 +58,7 @@ public sealed interface Message
             case BARE_EVENT -> Sketch.decode(in, network, false);
             case WHOLE_EVENT -> Sketch.decode(in, network, true);
             case VOUCH -> Vouch.decode(in);
+            case WARNING -> new Warning(ForkProof.decode(in));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, Want::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
@@ -90,6 +94,14 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             out.octet(PULL).varint(epoch).list(wants, Want::encode);
+        }
+    }
+
+    /** The receiver keeps naming the events of a creator that has forked. */
+    record Warning(ForkProof proof) implements Message {
+        @Override
+        public void encode(Encoder out) {
+            proof.encode(out.octet(WARNING));
         }
     }
 

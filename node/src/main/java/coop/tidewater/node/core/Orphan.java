@@ -1,5 +1,8 @@
 package coop.tidewater.node.core;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** A well-signed event that is not in the graph yet, for want of a parent. */
 final class Orphan {
     /** The {@link #bringer} of an event from this node's own log. */
@@ -18,7 +21,14 @@ final class Orphan {
     /** It takes up its bringer's quota. False before it first has to wait, and once admitted or dropped. */
     boolean isWaiting;
 
-    Orphan(Sketch sketch, int bringer, long arrivedMillis) {
+    /** The creator that pays for those of its ancestors that their own creators cannot pay for. */
+    int sponsor;
+
+    /** What it last had to wait for. */
+    final List<Want> awaited = new ArrayList<>(0);
+
+    Orphan(Sketch sketch, int bringer, int sponsor, long arrivedMillis) {
+        this.sponsor = sponsor;
         this.sketch = sketch;
         this.bringer = bringer;
         this.arrivedMillis = arrivedMillis;

@@ -1,8 +1,10 @@
 package coop.tidewater.node.core;
 
 import coop.tidewater.protocol.event.EventRef;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,27 @@ final class Orphans {
             }
         }
         return null;
+    }
+
+    /**
+     * Makes each of these orphans' creators the sponsor of all the orphans that it waits for, however far down. Where
+     * several wait for the same one, the first in the list gets it.
+     */
+    void responsor(List<Orphan> roots) {
+        var seen = new HashSet<Orphan>();
+        var stack = new ArrayDeque<Orphan>();
+        for (Orphan root : roots) {
+            for (Orphan orphan = root; orphan != null; orphan = stack.pollLast()) {
+                if (seen.add(orphan)) {
+                    orphan.sponsor = root.sketch.ref().creator();
+                    for (Want want : orphan.awaited) {
+                        at(want.packedSlot()).stream()
+                                .filter(parent -> want.isMetBy(parent.sketch.ref()))
+                                .forEach(stack::add);
+                    }
+                }
+            }
+        }
     }
 
     List<Orphan> where(Predicate<Orphan> condition) {

@@ -43,6 +43,11 @@ final class Outbox {
     private static final int LOST_ROUNDS = 10;
 
     private static final int LOST_MILLIS = 3_000;
+
+/** An item that was seen in another's event is given less time: a liar may have shown it in one that nobody names. */
+private static final int WATCHED_ROUNDS = 1;
+
+private static final int WATCHED_MILLIS = 1_000;
     private static final int FULL_MILLIS = 500;
     private static final int SHUN_MILLIS = 10_000;
 
@@ -62,7 +67,7 @@ final class Outbox {
     }
 
     /** Entries that left together: in a parcel to a carrier, or else in an event. */
-    private record Dispatch(@Nullable Peer carrier, List<Entry> entries, long round, long sentMillis) {}
+    private record Dispatch(@Nullable Peer carrier, List<Entry> entries, long round, long sentMillis, boolean isWatched) {}
 
     private final Context context;
     private final Map<Item, Entry> unsettled = new HashMap<>();
@@ -139,7 +144,7 @@ final class Outbox {
         List<Entry> entries = dequeue(roomBytes - bytes, maxBytes - bytes, Integer.MAX_VALUE);
         entries.forEach(entry -> items.add(entry.item));
         if (!entries.isEmpty()) {
-            dispatches.put(nextNumber++, new Dispatch(null, entries, round, context.nowMillis()));
+            dispatches.put(nextNumber++, new Dispatch(null, entries, round, context.nowMillis(), false));
         }
         Payload payload = Payload.of(items);
         uplink.spend(payload.sizeBytes());
@@ -230,7 +235,7 @@ final class Outbox {
     private void watch(long round) {
         if (!watched.isEmpty()) {
             context.tally().add(Mark.ITEMS_SIGHTED, watched.size());
-            dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis()));
+            dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis(), true));
             watched.clear();
         }
     }
@@ -250,7 +255,7 @@ final class Outbox {
         if (!entries.isEmpty()) {
             var parcel = new Message.Parcel(
                     nextNumber++, entries.stream().map(entry -> entry.item).toList());
-            dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now));
+            dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now, false));
             carrier.parcelsOut++;
             uplink.spendOnParcel(parcel.sizeBytes());
             carrier.loadBytes.add(now, parcel.sizeBytes());
@@ -265,7 +270,7 @@ final class Outbox {
         long ageMillis = now - dispatch.sentMillis();
         Peer carrier = dispatch.carrier();
         dispatch.entries().removeIf(entry -> entry.isSettled);
-        boolean isLost = certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
+        boolean isLost = dispatch.isWatched() ? certifiedRound > dispatch.round() + WATCHED_ROUNDS && ageMillis > WATCHED_MILLIS : certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
         boolean isOverdue = carrier != null
                 && (!carrier.isConnected
                         || (seesEvents

@@ -1,13 +1,23 @@
 package coop.tidewater.node.core;
 
+import java.util.OptionalLong;
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 final class Peer {
     private static final int ASSUMED_ROUND_TRIP_MILLIS = 200;
 
+    /** Each status costs an answer. This is twice what an honest node sends to all its peers together. */
+    private static final int STATUSES_PER_SECOND = 20;
+
+    private static final int STATUSES_AT_ONCE = 200;
+
+    /** Bad signatures, which no honest peer sends, that are checked before the peer's signatures go unchecked. */
+    private static final int OFFENCES_PER_SECOND = 5;
+
+    private static final int OFFENCES_AT_ONCE = 20;
+
     final int id;
     final Allowance pulls = new Allowance();
     final Allowance servedBytes = new Allowance();
-    final Allowance broughtForks = new Allowance();
 
     boolean isConnected;
 
@@ -39,8 +49,40 @@ final class Peer {
 
     /** The payload that its events have been carrying lately. */
     final Rate loadBytes = new Rate();
+    /** When the oldest status that it has not echoed was sent, or -1. */
+    long unechoedMillis = -1;
+
+    /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
+    long declinedUntilMillis;
+
+    private final Allowance statuses = new Allowance();
+    private final Allowance offences = new Allowance();
 
     Peer(int id) {
         this.id = id;
     }
+
+    boolean maySendStatus(long nowMillis) {
+        return statuses.take(1, nowMillis, STATUSES_PER_SECOND, STATUSES_AT_ONCE);
+    }
+
+    /** Whether signatures that it sends are worth the cost of checking. */
+    boolean isCredible(long nowMillis) {
+        return offences.refill(nowMillis, OFFENCES_PER_SECOND, OFFENCES_AT_ONCE) > 0;
+    }
+
+    void offended(int times) {
+        offences.spend(times);
+    }
+
+    void sentStatus(long nowMillis) {
+        unechoedMillis = unechoedMillis < 0 ? nowMillis : unechoedMillis;
+    }
+
+/** Only the echo of a status counts, or a liar could pass for the nearest peer. */
+OptionalLong tripOfEcho(long sentMillis, long nowMillis) {
+boolean isAwaited = sentMillis == unechoedMillis;
+unechoedMillis = sentMillis >= unechoedMillis ? -1 : unechoedMillis;
+return isAwaited ? OptionalLong.of(nowMillis - sentMillis) : OptionalLong.empty();
+}
 }

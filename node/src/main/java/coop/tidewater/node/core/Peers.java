@@ -63,6 +63,7 @@ final class Peers {
         Peer peer = get(id);
         peer.isConnected = false;
         peer.height = -1;
+        peer.unechoedMillis = -1;
         seated.remove(peer);
     }
 

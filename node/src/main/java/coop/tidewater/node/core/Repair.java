@@ -7,13 +7,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which events are missing, and pulls them. One lost packet holds up a TCP connection for a round trip or
@@ -41,9 +45,24 @@ final class Repair {
     /** A gap that no orphan waits on is forgotten after this many pulls. The next status finds it again. */
     private static final int MAX_UNCLAIMED_PULLS = 3;
 
+    /** Once a peer has opened its part of this many, its tips open no more, and each event that it brings only one. */
+    private static final int ALL_PEERS_GAPS = 32_768;
+
+    /** A gap that would wait longer than this is opened afresh for a new holder: a liar may have worn its pulls out. */
+    private static final int MAX_HOLDER_WAIT_MILLIS = 600;
+
+    /**
+     * Later pulls are long shots, and so are probes for a rival of an orphan. They may use only half of what a peer can be
+     * asked, or events that do not exist would crowd out those that do.
+     */
+    private static final int HOPEFUL_PULLS = 4;
+
+    private static final int MAX_PROBE_DOUBLINGS = 5;
+
     /** A missing event. */
     private static final class Gap {
         final Want want;
+        final int opener;
         final List<Orphan> dependents = new ArrayList<>();
 
         /** Peers that should hold it, having brought a child of it or listed it as a tip. */
@@ -51,9 +70,12 @@ final class Repair {
 
         long dueMillis;
         int pulls;
+        int probes;
+        boolean wasThrottled;
         boolean isOpen = true;
 
-        Gap(Want want, long dueMillis) {
+        Gap(Want want, int opener, long dueMillis) {
+            this.opener = opener;
             this.want = want;
             this.dueMillis = dueMillis;
         }
@@ -64,22 +86,28 @@ final class Repair {
     private final int delayMillis;
     private final double pullsPerSecond;
     private final int pullsAtOnce;
+    private final int maxGapsPerPeer;
+    private final Tips tips;
     private final Orphans orphans;
     private final Map<Want, Gap> gaps = new LinkedHashMap<>();
+    private final Map<Integer, Integer> gapsByOpener = new HashMap<>();
     private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
 
-    Repair(Context context, Roster roster, Pace pace, Orphans orphans) {
+    Repair(Context context, Roster roster, Pace pace, Tips tips, Orphans orphans) {
+        this.tips = tips;
         this.context = context;
         this.epoch = roster.epoch();
         this.delayMillis = pace.pullDelayMillis();
         this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
+        this.maxGapsPerPeer = ALL_PEERS_GAPS / roster.size();
         this.pullsAtOnce = (int) pullsPerSecond + 1;
         this.orphans = orphans;
     }
 
     void need(Want want, Orphan dependent) {
-        Gap gap = open(want, want.kind() == Want.Kind.ANY ? delayMillis : 0);
+        Gap gap = open(want, dependent.bringer, want.kind() == Want.Kind.ANY ? delayMillis : 0);
         gap.dependents.add(dependent);
+        dependent.awaited.add(gap.want);
         dependent.gaps++;
         if (dependent.bringer != Orphan.FROM_LOG) {
             gap.holders.set(dependent.bringer);
@@ -88,24 +116,62 @@ final class Repair {
 
     /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
     void heardOf(long packedSlot, int holder) {
-        open(Want.any(packedSlot), 4 * delayMillis).holders.set(holder);
+        if (hasRoomFor(holder)) {
+            open(Want.any(packedSlot), holder, 4 * delayMillis).holders.set(holder);
+        }
     }
 
     /** The event went by while this node was not listening. */
-    void missed(long packedSlot) {
-        open(Want.any(packedSlot), 0);
+    void missed(long packedSlot, int holder) {
+        if (holder != Orphan.FROM_LOG && hasRoomFor(holder)) {
+            open(Want.any(packedSlot), holder, 0).holders.set(holder);
+        }
     }
 
-    private Gap open(Want want, long waitMillis) {
-        return gaps.computeIfAbsent(want, _ -> {
-            var gap = new Gap(want, context.nowMillis() + waitMillis);
-            schedule.add(gap);
-            return gap;
-        });
+    boolean hasRoomFor(int peer) {
+        return peer == Orphan.FROM_LOG || gapsByOpener.getOrDefault(peer, 0) < maxGapsPerPeer;
     }
 
-    boolean isWanted(EventRef ref) {
-        return gaps.containsKey(Want.any(ref.packedSlot())) || gaps.containsKey(Want.exactly(ref));
+    private Gap open(Want want, int holder, long waitMillis) {
+        long now = context.nowMillis();
+        Gap old = gaps.get(want);
+        if (old != null
+                && (old.dueMillis - now <= Math.max(waitMillis, MAX_HOLDER_WAIT_MILLIS)
+                        || holder == Orphan.FROM_LOG
+                        || old.holders.get(holder))) {
+            return old;
+        }
+        var gap = new Gap(want, holder, now + waitMillis);
+        if (old != null) {
+            remove(want);
+            gap.dependents.addAll(old.dependents);
+            gap.holders.or(old.holders);
+        }
+        gaps.put(want, gap);
+        gapsByOpener.merge(holder, 1, Integer::sum);
+        schedule.add(gap);
+        return gap;
+    }
+
+    private @Nullable Gap remove(Want want) {
+        Gap gap = gaps.remove(want);
+        if (gap != null) {
+            gap.isOpen = false;
+            gapsByOpener.merge(gap.opener, -1, Integer::sum);
+        }
+        return gap;
+    }
+
+    /**
+     * The orphans that wait for this event as a parent. A forker can fill a slot any number of times, so for its events
+     * only those count that have asked by hash: a sponsor then pays for nothing but its true ancestors.
+     */
+    Stream<Orphan> dependentsOf(EventRef ref) {
+        Want any = Want.any(ref.packedSlot());
+        return Stream.of(gaps.get(Want.exactly(ref)), tips.isForker(ref.creator()) ? null : gaps.get(any))
+                .filter(Objects::nonNull)
+                .flatMap(gap -> gap.dependents.stream())
+                .filter(orphan -> orphan.isWaiting && !orphan.sketch.ref().equals(ref));
     }
 
     /** Closes the event's gaps, and gives {@code ready} each orphan that now waits for nothing. */
@@ -122,9 +188,8 @@ final class Repair {
     }
 
     private void close(Want want, Consumer<Orphan> ready) {
-        Gap gap = gaps.remove(want);
+        Gap gap = remove(want);
         if (gap != null) {
-            gap.isOpen = false;
             for (Orphan orphan : gap.dependents) {
                 if (--orphan.gaps == 0 && orphan.isWaiting) {
                     ready.accept(orphan);
@@ -151,7 +216,7 @@ final class Repair {
                 gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : pull(gap, pulls));
                 schedule.add(gap);
             } else if (gap.isOpen) {
-                gaps.remove(gap.want);
+                remove(gap.want);
             }
         }
         pulls.forEach(this::send);
@@ -184,13 +249,15 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        BitSet holders = gap.pulls < 2 ? gap.holders : holdersOfDescendants(gap);
+        BitSet holders = gap.pulls < 2 && !gap.wasThrottled ? gap.holders : holdersOfDescendants(gap);
         boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
-        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, isProbe);
+        boolean isLongShot = isProbe || gap.pulls >= HOPEFUL_PULLS;
+        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, isLongShot);
+        gap.wasThrottled = chosen.isEmpty();
         if (chosen.isEmpty()) {
-            return (isProbe ? ORPHAN_PATIENCE_MILLIS : 0)
+            return (isLongShot ? ORPHAN_PATIENCE_MILLIS : 0)
                     + context.random().nextLong(THROTTLED_MILLIS / 4, THROTTLED_MILLIS);
         }
         for (Peer peer : chosen) {
@@ -200,8 +267,9 @@ final class Repair {
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
         }
         gap.pulls++;
-        long slackMillis = isProbe ? ORPHAN_PATIENCE_MILLIS : RETRY_SLACK_MILLIS;
-        return Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
+        return isProbe
+                ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
+                : Math.min(MAX_RETRY_MILLIS, roundTripMillis + (long) RETRY_SLACK_MILLIS * gap.pulls);
     }
 
     /** A liar may have brought the child. Whoever honestly brought any descendant holds the event as well. */
@@ -229,7 +297,7 @@ final class Repair {
     }
 
     /** At first the nearest of a few; later any, so that a near liar cannot hold the event back for ever. */
-    private List<Peer> choose(BitSet holders, int count, boolean preferNear, boolean isProbe) {
+    private List<Peer> choose(BitSet holders, int count, boolean preferNear, boolean isLongShot) {
         var candidates = new ArrayList<Peer>();
         holders.stream()
                 .mapToObj(context.peers()::get)
@@ -238,8 +306,8 @@ final class Repair {
         if (candidates.isEmpty()) {
             candidates.addAll(context.peers().seated());
         }
-        // A probe nearly always finds nothing, so it gets only what real pulls leave over.
-        int reserve = isProbe ? pullsAtOnce - 1 : 1;
+        // A long shot nearly always finds nothing, so it gets only what other pulls leave over.
+        int reserve = isLongShot ? pullsAtOnce / 2 : 1;
         candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < reserve);
         int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
         for (int i = 0; i < drawn; i++) {

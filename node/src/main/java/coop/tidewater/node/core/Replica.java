@@ -106,9 +106,10 @@ public final class Replica {
                         + sketch.payload().sizeBytes());
                 epoch.receive(peer, sketch);
             }
+            case Message.Warning warning -> epoch.receive(peer, warning);
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
-            case Message.Echo echo -> outbox.uplink().sawEcho(peer, context.nowMillis() - echo.sentMillis());
+case Message.Echo echo -> context.peers().get(peer).tripOfEcho(echo.sentMillis(), context.nowMillis()).ifPresent(millis -> outbox.uplink().sawEcho(peer, millis));
 
             case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
             case Message.Declined declined -> outbox.declined(peer, declined.number());
@@ -129,6 +130,10 @@ public final class Replica {
     }
 
     private void receiveStatus(int peer, Message.Status status) {
+        if (!context.peers().get(peer).maySendStatus(context.nowMillis())) {
+            context.tally().add(Mark.MESSAGES_OVER_LIMIT);
+            return;
+        }
         context.effects().send(peer, new Message.Echo(status.sentMillis()));
         context.peers().claims(peer, status.certifiedHeight(), chain.certified().height());
         epoch.receive(peer, status);

@@ -38,6 +38,9 @@ final class Vouching {
 
     private static final int MAX_WAITING_PER_PEER = 64;
 
+    /** A voucher may name this many times the events that the network makes, and save up for as many seconds. */
+    private static final int VOUCHED_SLACK = 2;
+
     /** An event with items, from its admission until it is ordered. */
     private static final class Case {
         final EventRef ref;
@@ -62,6 +65,8 @@ final class Vouching {
     private final List<List<Case>> casesByCreator;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final int[] waitingByVoucher;
+    private final List<Allowance> vouchedSlots;
+    private final double vouchedSlotsPerSecond;
     private final List<EventRef> foundGood = new ArrayList<>();
 
     /** The creators whose events others are seen to check. */
@@ -82,6 +87,9 @@ final class Vouching {
         this.casesByCreator =
                 Stream.<List<Case>>generate(ArrayList::new).limit(roster.size()).toList();
         this.waitingByVoucher = new int[roster.size()];
+        this.vouchedSlots = Stream.generate(Allowance::new).limit(roster.size()).toList();
+        this.vouchedSlotsPerSecond =
+                VOUCHED_SLACK * roster.size() * 1000.0 / parts.pace().eventMillis();
         this.neededMillis = new long[roster.size()];
         this.shortfalls = new int[roster.size()];
         Arrays.fill(shortfalls, MAX_SHORTFALLS);
@@ -134,7 +142,16 @@ final class Vouching {
 
     void receive(int peer, Vouch vouch) {
         int voucher = roster.creatorOf(peer);
-        if (voucher >= 0 && vouch.epoch() == roster.epoch() && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER) {
+        if (voucher >= 0
+                && vouch.epoch() == roster.epoch()
+                && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER
+                && vouchedSlots
+                        .get(voucher)
+                        .take(
+                                vouch.slots().length,
+                                context.nowMillis(),
+                                vouchedSlotsPerSecond,
+                                VOUCHED_SLACK * vouchedSlotsPerSecond)) {
             waitingByVoucher[voucher]++;
             waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
             countArrived(2);

@@ -29,6 +29,11 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
         return new Want(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
     }
 
+    boolean isMetBy(EventRef event) {
+        return event.packedSlot() == packedSlot
+                && (kind == Kind.ANY || event.hash().equals(hash) == (kind == Kind.EXACTLY));
+    }
+
     long round() {
         return Slot.roundOf(packedSlot);
     }

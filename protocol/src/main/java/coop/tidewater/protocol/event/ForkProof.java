@@ -2,9 +2,11 @@ package coop.tidewater.protocol.event;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.function.BiPredicate;
 
 /** Two different events that one creator signed for one slot of one epoch. */
 public record ForkProof(SignedHeader one, SignedHeader other) {
@@ -29,9 +31,13 @@ public record ForkProof(SignedHeader one, SignedHeader other) {
     }
 
     public boolean holds(Hash network, Roster roster) {
+        return holds(roster, (seat, event) -> event.isSignedBy(seat.nodeKey(), network));
+    }
+
+    public boolean holds(Roster roster, BiPredicate<Seat, SignedHeader> hasSigned) {
         return conflictsIn(roster)
-                && one.isSignedBy(roster.seat(creator()).nodeKey(), network)
-                && other.isSignedBy(roster.seat(creator()).nodeKey(), network);
+                && hasSigned.test(roster.seat(creator()), one)
+                && hasSigned.test(roster.seat(creator()), other);
     }
 
     public static boolean isOne(Item item) {

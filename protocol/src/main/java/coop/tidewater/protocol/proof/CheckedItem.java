@@ -4,9 +4,12 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +33,12 @@ public sealed interface CheckedItem {
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
     static CheckedItem of(Item item, Hash network, Roster roster, Predicate<Action> verifies) {
+        return of(item, roster, verifies, (seat, event) -> event.isSignedBy(seat.nodeKey(), network));
+    }
+
+    /** For a simulation, whose nodes sign their events more cheaply too. */
+    static CheckedItem of(
+            Item item, Roster roster, Predicate<Action> verifies, BiPredicate<Seat, SignedHeader> hasSigned) {
         try {
             if (!ForkProof.isOne(item)) {
                 Action action = Action.of(item.bytes());
@@ -39,7 +48,7 @@ public sealed interface CheckedItem {
             if (proof.epoch() != roster.epoch()) {
                 return new Outdated();
             }
-            return proof.holds(network, roster) ? new ProvenFork(proof) : new Forged();
+            return proof.holds(roster, hasSigned) ? new ProvenFork(proof) : new Forged();
         } catch (MalformedException malformed) {
             return new Forged();
         }

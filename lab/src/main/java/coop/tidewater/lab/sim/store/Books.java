@@ -9,6 +9,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
 import java.util.Optional;
 
 /** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
@@ -45,6 +46,8 @@ public interface Books extends Donor, Restorable {
 
     /** Reads all that a snapshot may have left out, and throws if any of it is missing or wrong. */
     void readEveryPost();
+
+    Governance governance();
 
     /** As of the newest certified block. */
     Fate fate(Action action);

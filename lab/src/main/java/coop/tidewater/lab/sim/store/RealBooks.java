@@ -17,15 +17,17 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /** The real {@link Ledger} on a store in memory, with checkpoints every few blocks. */
@@ -37,7 +39,7 @@ public final class RealBooks implements Books {
 
     private final Genesis genesis;
     private final MemoryStore store;
-    private final Predicate<Action> verifies;
+    private final BiFunction<Event, Roster, CheckedEvent> check;
     private final RandomGenerator random;
     private final Cadence cadence;
     private final Upkeep upkeep;
@@ -45,11 +47,15 @@ public final class RealBooks implements Books {
     private long skippedHeight;
 
     public RealBooks(
-            Genesis genesis, MemoryStore store, Upkeep upkeep, Predicate<Action> verifies, RandomGenerator random) {
+            Genesis genesis,
+            MemoryStore store,
+            Upkeep upkeep,
+            BiFunction<Event, Roster, CheckedEvent> check,
+            RandomGenerator random) {
         this.upkeep = upkeep;
         this.genesis = genesis;
         this.store = store;
-        this.verifies = verifies;
+        this.check = check;
         this.random = random;
         this.cadence = new Cadence(
                 1 + random.nextInt(MAX_BLOCKS_PER_SYNC),
@@ -80,7 +86,7 @@ public final class RealBooks implements Books {
 
     @Override
     public Books copy() {
-        var copy = new RealBooks(genesis, store.copy(), upkeep, verifies, random);
+        var copy = new RealBooks(genesis, store.copy(), upkeep, check, random);
         copy.skippedHeight = skippedHeight;
         return copy;
     }
@@ -94,6 +100,11 @@ public final class RealBooks implements Books {
             store.write(List.of(Run.of(table, 0, random.nextBoolean() ? record : new byte[0])));
             store.sync();
         });
+    }
+
+    @Override
+    public Governance governance() {
+        return ledger.governance();
     }
 
     @Override
@@ -113,9 +124,8 @@ public final class RealBooks implements Books {
 
     @Override
     public Optional<Head> apply(Roster roster, OrderedRound round) {
-        List<CheckedEvent> events = round.events().stream()
-                .map(event -> CheckedEvent.of(event, genesis.hash(), roster, verifies))
-                .toList();
+        List<CheckedEvent> events =
+                round.events().stream().map(event -> check.apply(event, roster)).toList();
         return ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
                 .map(RealBooks::headOf);
     }

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -14,12 +15,12 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 
 /**
  * The blocks of a large simulation, each made once, by whichever node orders its round first. They are of true size and
@@ -38,16 +39,18 @@ import java.util.function.Predicate;
 public final class StandInHistory {
     private record Placement(Hash action, long position) {}
 
-    private record Page(BlockHeader header, List<Event> events, byte[] body) {}
+    private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster) {}
 
     private final Genesis genesis;
-    private final Predicate<Action> verifies;
+    private final StandInCourt court;
+    private final BiFunction<Event, Roster, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
-    public StandInHistory(Genesis genesis, Predicate<Action> verifies) {
+    public StandInHistory(Genesis genesis, BiFunction<Event, Roster, CheckedEvent> check) {
         this.genesis = genesis;
-        this.verifies = verifies;
+        this.check = check;
+        this.court = new StandInCourt(genesis.discipline());
     }
 
     public Books newBooks() {
@@ -64,33 +67,43 @@ public final class StandInHistory {
 
     private Page write(BlockHeader previous, OrderedRound round) {
         var entries = new ArrayList<BlockBody.Entry>();
+        var evidence = new ArrayList<Evidence>();
+        Roster roster = rosterAfter(previous);
         var eventsHash = new Encoder();
         previous.eventsHash().encode(eventsHash);
         for (Event event : round.events()) {
             event.hash().encode(eventsHash);
-            for (Item item : event.payload().items()) {
-                if (CheckedItem.of(item, genesis.hash(), genesis.roster(), verifies)
-                                instanceof CheckedItem.Signed(Action action)
-                        && place(action, previous.position() + entries.size() + 1)) {
+            CheckedEvent checked = check.apply(event, roster);
+            evidence.addAll(checked.evidence());
+            for (Action action : checked.actions()) {
+                if (place(action, previous.position() + entries.size() + 1)) {
                     entries.add(new BlockBody.Entry(action, Outcome.DONE));
                 }
             }
         }
         byte[] body = new BlockBody(List.of(), entries).bytes();
+        long timeMillis = Math.max(previous.timeMillis(), round.timeMillis());
+        Roster next = court.hear(evidence, roster, timeMillis);
         var header = new BlockHeader(
                 previous.height() + 1,
-                previous.epoch(),
+                roster.epoch(),
                 round.round(),
                 previous.position() + entries.size(),
                 entries.size(),
-                Math.max(previous.timeMillis(), round.timeMillis()),
+                timeMillis,
                 previous.hash(genesis.hash()),
                 Hash.ZERO,
                 Hash.of(body),
                 Hash.ZERO,
                 Hash.of(eventsHash),
-                Optional.empty());
-        return new Page(header, round.events(), body);
+                next.equals(roster) ? Optional.empty() : Optional.of(next.hash()));
+        return new Page(header, round.events(), body, next);
+    }
+
+    private Roster rosterAfter(BlockHeader block) {
+        return block.height() == 0
+                ? genesis.roster()
+                : Objects.requireNonNull(pages.get(block.height())).nextRoster();
     }
 
     private boolean place(Action action, long position) {
@@ -107,7 +120,7 @@ public final class StandInHistory {
         @Override
         public Head open() {
             applied = certified();
-            return new Head(applied, genesis.roster());
+            return new Head(applied, rosterAfter(applied));
         }
 
         @Override
@@ -117,14 +130,17 @@ public final class StandInHistory {
 
         @Override
         public Optional<Head> apply(Roster roster, OrderedRound round) {
+            if (roster.epoch() != applied.nextEpoch()) {
+                return Optional.empty();
+            }
             applied = after(applied, round);
-            return Optional.of(new Head(applied, roster));
+            return Optional.of(new Head(applied, rosterAfter(applied)));
         }
 
         @Override
         public Head replay(Block block) {
             applied = block.header();
-            return new Head(applied, genesis.roster());
+            return new Head(applied, rosterAfter(applied));
         }
 
         @Override
@@ -163,7 +179,12 @@ public final class StandInHistory {
 
         @Override
         public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
-            return List.of();
+            return certified.values().stream()
+                    .filter(block ->
+                            block.header().endsEpoch() && block.header().epoch() >= fromEpoch)
+                    .limit(maxCount)
+                    .map(block -> new EpochChange(block, rosterAfter(block.header())))
+                    .toList();
         }
 
         @Override
@@ -205,7 +226,7 @@ public final class StandInHistory {
 
         @Override
         public Applied head() {
-            return new Applied(certified(), genesis.roster());
+            return new Applied(certified(), rosterAfter(certified()));
         }
 
         @Override
@@ -221,6 +242,11 @@ public final class StandInHistory {
         @Override
         public void damage() {
             snapshots.outdate();
+        }
+
+        @Override
+        public Governance governance() {
+            throw new UnsupportedOperationException("only the real ledger has operators");
         }
 
         @Override

@@ -1,0 +1,142 @@
+package coop.tidewater.lab.liar;
+
+import coop.tidewater.node.core.Limits;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Vouch;
+import coop.tidewater.node.core.Want;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Behaves, but also sends its peers far more of one kind of message than any honest node would. */
+public final class Flooder implements Middleman {
+    private static final int BEAT_MILLIS = 50;
+    private static final int MESSAGES_PER_BEAT = 6;
+    private static final int MAX_REMEMBERED = 100;
+
+    public enum Kind {
+        /** Well-signed events on parents that do not exist, in slots that its replica will not reach. */
+        ORPHANS,
+        PULLS,
+        /** Parcels of actions that are ordered already, some of them twice. */
+        PARCELS,
+        /** Statuses that claim rounds, blocks and tips which do not exist, and echoes of statuses never sent. */
+        STATUSES,
+        VOUCHES,
+        /** Whatever might get an honest node convicted: forged events in its name, proofs, and actions to carry. */
+        SLANDER
+    }
+
+    private final Insider insider;
+    private final Kind kind;
+    private final RandomGenerator random;
+    private final List<Event> seen = new ArrayList<>();
+    private final List<Item> items = new ArrayList<>();
+    private long beatMillis;
+    private long orphansMade;
+
+    public Flooder(Insider insider, Kind kind) {
+        this.insider = insider;
+        this.kind = kind;
+        this.random = insider.random();
+    }
+
+    @Override
+    public void logged(Event event) {
+        remember(seen, event);
+        event.payload().items().stream().limit(1).forEach(item -> remember(items, item));
+    }
+
+    private static <T> void remember(List<T> memory, T news) {
+        memory.add(news);
+        if (memory.size() > MAX_REMEMBERED) {
+            memory.removeFirst();
+        }
+    }
+
+    @Override
+    public void incoming(int peer, Message message, Channel replica) {
+        replica.pass(peer, message);
+        long now = insider.clock().nowMillis();
+        boolean isSeated = insider.roster().creatorOf(insider.self()) >= 0;
+        if (now >= beatMillis
+                && isSeated
+                && !items.isEmpty()
+                && seen.getFirst().epoch() == insider.roster().epoch()) {
+            beatMillis = now + BEAT_MILLIS;
+            for (int sent = 0; sent < MESSAGES_PER_BEAT; sent++) {
+                insider.sendToAll(invent(seen.getLast()));
+            }
+        }
+    }
+
+    private Message invent(Event newest) {
+        return switch (kind) {
+            case ORPHANS -> Sketch.bare(orphan(newest));
+            case PULLS ->
+                new Message.Pull(
+                        newest.epoch(),
+                        seen.stream().map(Event::ref).map(Want::exactly).toList());
+            case PARCELS -> new Message.Parcel(random.nextInt(1000), List.of(any(items), any(items), items.getLast()));
+            case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE) : status(newest);
+            case VOUCHES ->
+                Vouch.of(newest.epoch(), seen.stream().map(Event::ref).toList());
+            case SLANDER -> slander(any(seen));
+        };
+    }
+
+    private Event orphan(Event newest) {
+        int self = insider.roster().creatorOf(insider.self());
+        int indexes = Limits.maxIndex(insider.roster().size()) - Limits.FREE_EVENTS_PER_ROUND;
+        long round = newest.round() + orphansMade / indexes % 90;
+        var slot = new Slot(self, round, Limits.FREE_EVENTS_PER_ROUND + 1 + (int) (orphansMade++ % indexes));
+        var parents = new ArrayList<>(List.of(new EventRef(slot.packed() - 1, Hash.ZERO)));
+        IntStream.range(0, insider.roster().size())
+                .filter(creator -> creator != self)
+                .forEach(creator -> parents.add(new EventRef(Slot.pack(creator, round, random.nextInt(8)), Hash.ZERO)));
+        return insider.sign(slot, parents, 0, Payload.EMPTY);
+    }
+
+    private Message status(Event newest) {
+        long round = newest.round() + random.nextInt(200);
+        long[] tips = IntStream.range(0, insider.roster().size())
+                .mapToLong(creator -> Slot.pack(creator, round, random.nextInt(8)))
+                .toArray();
+        long epoch = Math.max(0, newest.epoch() + random.nextInt(-1, 2));
+        return new Message.Status(
+                epoch,
+                random.nextInt(1 << 20),
+                round,
+                tips,
+                Optional.of(any(seen).signedHeader()),
+                0);
+    }
+
+    private Message slander(Event victim) {
+        Event forged = insider.isOwn(victim.ref())
+                ? victim
+                : insider.sign(victim.slot(), victim.parents(), victim.timeMillis() + 1, victim.payload());
+        var proof = new ForkProof(victim.signedHeader(), (random.nextBoolean() ? forged : any(seen)).signedHeader());
+        return switch (random.nextInt(4)) {
+            case 0 -> Sketch.whole(forged);
+            case 1 -> new Message.Warning(proof);
+            case 2 -> new Message.Parcel(0, List.of(proof.toItem()));
+            default -> new Message.Parcel(0, List.of(any(items), Forger.withBadSignature(any(items))));
+        };
+    }
+
+    private <T> T any(List<T> memory) {
+        return memory.get(random.nextInt(memory.size()));
+    }
+}

@@ -1,0 +1,96 @@
+package coop.tidewater.lab.liar;
+
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Vouch;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.event.Event;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The lies that take only a few lines. */
+public final class Tricks {
+    private Tricks() {}
+
+    /** Sends half of its peers, or all of them, events that are now and then twisted. */
+    public static Middleman twist(Insider insider, Twist twist, boolean toAll) {
+        return new Forker(insider, 2, peer -> toAll ? 1 : peer % 2, twist);
+    }
+
+    /** Sends the peers with even ids its share of the block before. */
+    public static Middleman spoilShares() {
+        return new Middleman() {
+            private final TreeMap<Long, BlsSignature> shares = new TreeMap<>();
+
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (message instanceof Message.Share share && peer % 2 == 0) {
+                    shares.put(share.height(), share.signature());
+                    BlsSignature stale = shares.getOrDefault(share.height() - 1, share.signature());
+                    shares.headMap(share.height() - 1).clear();
+                    links.pass(peer, new Message.Share(share.height(), share.certifiedHeight(), stale));
+                } else {
+                    links.pass(peer, message);
+                }
+            }
+        };
+    }
+
+    /** Forges, and vouches for every event unchecked, so for the other forgers' too. */
+    public static Middleman vouchFalsely(Insider insider) {
+        var forger = new Forger(insider);
+        return new Middleman() {
+            @Override
+            public void logged(Event event) {
+                forger.logged(event);
+                if (!event.payload().isEmpty()) {
+                    // Twice, in case vouches are counted in place of vouchers.
+                    insider.sendToAll(Vouch.of(event.epoch(), List.of(event.ref())));
+                    insider.sendToAll(Vouch.of(event.epoch(), List.of(event.ref())));
+                }
+            }
+        };
+    }
+
+    /** Takes parcels without a word, and carries the first item of each at most. */
+    public static Middleman swallowParcels(Insider insider) {
+        return new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (!(message instanceof Message.Parcel parcel)) {
+                    replica.pass(peer, message);
+                } else if (insider.random().nextBoolean()) {
+                    insider.smuggle(parcel.items().stream().limit(1).toList());
+                }
+            }
+        };
+    }
+
+    /** Has its clients' actions ordered, and tells them nothing. */
+    public static Middleman withholdReceipts() {
+        return new Middleman() {
+            @Override
+            public boolean answersClients() {
+                return false;
+            }
+        };
+    }
+
+    /** Tells the lie to one peer alone, and shows the others no events and no shares. */
+    public static Middleman onlyTo(int confidant, Middleman lie) {
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (peer == confidant || !(message instanceof Sketch || message instanceof Message.Share)) {
+                    lie.outgoing(peer, message, links);
+                }
+            }
+
+            @Override
+            public void logged(Event event) {
+                lie.logged(event);
+            }
+        };
+    }
+}

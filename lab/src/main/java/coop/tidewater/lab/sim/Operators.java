@@ -1,0 +1,103 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proposal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The co-ops' operators. They propose, approve and enact the plan's motions, as ordinary clients of the network. */
+final class Operators {
+    private final World world;
+    private final ArrayDeque<Membership.Motion> motions;
+    private final Map<Long, Long> actionsSigned = new HashMap<>();
+    private final List<Errand> errands = new ArrayList<>();
+    private @Nullable Candidate candidate;
+    private int keysMade;
+
+    Operators(World world) {
+        this.world = world;
+        this.motions = new ArrayDeque<>(world.plan().membership().motions());
+    }
+
+    boolean areDone() {
+        return motions.isEmpty();
+    }
+
+    /** Takes the next step, once the last has its receipts and a running node shows what came of them. */
+    void meet(long nowMicros) {
+        Membership.Motion motion = motions.peek();
+        if (motion == null || nowMicros < motion.micros() || errands.stream().anyMatch(errand -> errand.isOpen)) {
+            return;
+        }
+        long position =
+                errands.stream().mapToLong(errand -> errand.position).max().orElse(0);
+        world.honestMachines().stream()
+                .filter(machine -> machine.process().isPresent())
+                .map(Machine::books)
+                .filter(books -> books.hasState() && books.certified().position() >= position)
+                .max(Comparator.comparingLong(books -> books.certified().height()))
+                .ifPresent(books -> further(motion, books.governance()));
+    }
+
+    private void further(Membership.Motion motion, Governance governance) {
+        if (candidate == null) {
+            candidate = CheapNotary.newKeysFor(motion.node(), ++keysMade);
+        }
+        Roster roster = governance.roster();
+        boolean isSeated = roster.creatorOf(motion.node()) >= 0;
+        boolean hasNewKeys = roster.seats().contains(candidate.seat());
+        if (hasNewKeys) {
+            world.machines().get(motion.node()).restartAs(candidate.seat());
+        }
+        boolean isOver = switch (motion.kind()) {
+            case ADMIT -> isSeated;
+            case REMOVE -> !isSeated || roster.size() <= Governance.MIN_SEATS;
+            case NEW_KEYS -> hasNewKeys;
+        };
+        Change change = switch (motion.kind()) {
+            case ADMIT -> new Change.Admit(candidate);
+            case REMOVE -> new Change.Remove(motion.node());
+            case NEW_KEYS -> new Change.Replace(candidate);
+        };
+        if (isOver) {
+            motions.remove();
+            candidate = null;
+        } else {
+            vote(change, governance);
+        }
+    }
+
+    private void vote(Change change, Governance governance) {
+        List<Seat> seats = governance.roster().seats();
+        Optional<Proposal> proposal = governance.proposals().stream()
+                .filter(open -> open.change().equals(change))
+                .findFirst();
+        if (proposal.isEmpty()) {
+            sign(seats.getFirst(), new Operation.Propose(change), governance);
+        } else if (proposal.get().approvers().size() < governance.roster().supermajority()) {
+            seats.forEach(
+                    seat -> sign(seat, new Operation.Approve(proposal.get().number()), governance));
+        } else {
+            sign(seats.getLast(), new Operation.Enact(proposal.get().number()), governance);
+        }
+    }
+
+    private void sign(Seat seat, Operation operation, Governance governance) {
+        long account = governance.operatorAccount(seat.id()).orElseThrow();
+        long number = actionsSigned.merge(account, 1L, Long::sum) - 1;
+        Action action = CheapNotary.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
+        errands.add(world.crowds().getFirst().sendFrom(seat.id(), action));
+    }
+}

@@ -1,0 +1,98 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Each of the nodes is started a second time, unmodified, from a copy of its disk. The copies talk to one another and to
+ * some of the honest nodes, and the originals to one another and to the rest.
+ *
+ * @param areApart whether the two sides hear nothing of each other through the twins. If not, only own events are split
+ */
+record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) implements Trouble {
+    @Override
+    public void begin(World world) {
+        var copies = new TreeMap<Integer, Machine>();
+        for (Machine original : world.machines(nodes)) {
+            Machine copy = original.twin();
+            copies.put(original.id(), copy);
+            original.corrupt(new Original(new Mole(world, original), copy));
+            copy.corrupt(new Copy(new Mole(world, copy), copies));
+        }
+        copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes()));
+    }
+
+    @Override
+    public void end(World world) {
+        world.machines(nodes).forEach(machine -> machine.corrupt(Middleman.NONE));
+    }
+
+    private boolean crossesSides(Message message, Mole sender) {
+        return !areApart && !(message instanceof Sketch sketch && sender.isOwn(sketch.ref()));
+    }
+
+    private final class Original implements Middleman {
+        private final Mole self;
+        private final Machine copy;
+
+        Original(Mole self, Machine copy) {
+            this.self = self;
+            this.copy = copy;
+        }
+
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {
+            if (!secondSide.contains(peer) || crossesSides(message, self)) {
+                links.pass(peer, message);
+            }
+        }
+
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            if (!areApart || !secondSide.contains(peer)) {
+                replica.pass(peer, message);
+            }
+            if (secondSide.contains(peer) || !(areApart || nodes.contains(peer))) {
+                copy.process().ifPresent(process -> process.received(peer, message));
+            }
+        }
+
+        @Override
+        public void end() {
+            copy.stopBesideTwin();
+        }
+    }
+
+    private final class Copy implements Middleman {
+        private final Mole self;
+        private final Map<Integer, Machine> copies;
+
+        Copy(Mole self, Map<Integer, Machine> copies) {
+            this.self = self;
+            this.copies = copies;
+        }
+
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {
+            Machine other = copies.get(peer);
+            if (other != null) {
+                Agenda agenda = self.machine().agenda();
+                long arrivalMicros =
+                        agenda.nowMicros() + self.world().plan().topology().oneWayMicros(self.self(), peer);
+                agenda.post(
+                        other.agenda(),
+                        arrivalMicros,
+                        Task.of(() -> other.process().ifPresent(process -> process.received(self.self(), message))));
+            } else if (secondSide.contains(peer) || crossesSides(message, self)) {
+                links.pass(peer, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.liar.Flooder;
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.liar.Tricks;
+import coop.tidewater.lab.liar.Twist;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Payload;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each lie by itself, with proof that the defence against it ran. lab/mutants shows what happens without. */
+class LiarsTest {
+    private static final List<Integer> GANG = List.of(5, 6);
+
+    private static Result among7(Trouble lie) {
+        return kept(new Script(7).withoutSuspension().during(4, 14, lie).run(14));
+    }
+
+    private static Result kept(Result result) {
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.waits().receipted()).isEqualTo(result.waits().offered());
+        return result;
+    }
+
+    /** Node 0 alone takes the liar's events, and only if its floor is high enough. The rest cannot do without it. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void case3AParentThatDoesNotExistIsClaimedAtTheFloor(int depth) {
+        var ghosts = new Trouble.Lie(
+                List.of(3),
+                "ghosts",
+                insider -> Tricks.onlyTo(0, Tricks.twist(insider, Twist.GHOST_AT_THE_FLOOR, true)));
+        Result result = kept(new Script(4)
+                .withDepth(depth)
+                .withoutSuspension()
+                .during(3, 20, ghosts)
+                .run(20));
+
+        assertThat(result.counts().of(Mark.EVENTS_PULLED)).isPositive();
+    }
+
+    /** The liar's events reach the others only through node 0, so it is often the first that can decide a round. */
+    @Test
+    void case6OnlyOneNodeCanDecideAnEpochsLastBlock() {
+        var script = new Script(4)
+                .during(3, 30, new Trouble.Lie(List.of(3), "private", _ -> Tricks.onlyTo(0, Middleman.NONE)));
+        for (int change = 0; change < 4; change++) {
+            script.moving(4, Membership.Kind.NEW_KEYS, 1 + change % 2);
+        }
+
+        assertThat(kept(script.run(30)).counts().of(Mark.EPOCHS_ENTERED)).isGreaterThanOrEqualTo(3 * 4);
+    }
+
+    @Test
+    void case7AnEventComesWithoutItsPayload() {
+        Result result = among7(
+                new Trouble.Lie(GANG, "no payload", insider -> Tricks.twist(insider, Twist.PAYLOAD_WITHHELD, false)));
+
+        assertThat(result.counts().of(Mark.EVENTS_REJECTED)).isPositive();
+    }
+
+    /** Each client that the liar served gets the original receipt elsewhere, and the audit finds nothing applied twice. */
+    @Test
+    void case9AnEntryNodeHasAnActionOrderedAndWithholdsTheReceipt() {
+        Result result = among7(new Trouble.Lie(GANG, "no receipts", _ -> Tricks.withholdReceipts()));
+
+        assertThat(result.waits().millisAt(99)).as("clients had to ask again").isGreaterThan(2_000);
+    }
+
+    @Test
+    void aForkBombIsTakenOnlyAsFarAsItsFrontCanPay() {
+        int healthy = kept(new Script(7).run(14)).maxEventsHeld();
+        Result result = among7(Trouble.Lie.of(new Fault.ForkBomb(), GANG));
+
+        assertThat(result.counts().of(Mark.EVENTS_SPONSORED)).isPositive();
+        assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isPositive();
+        assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
+    }
+
+    /** Node 5 is never shown the fork, and ignores every warning. */
+    @Test
+    void whoeverGoesOnNamingAForkerIsWarnedAndThenShunned() {
+        Function<Insider, Middleman> forker = insider -> new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, message);
+                if (peer != 5
+                        && message instanceof Sketch sketch
+                        && insider.isOwn(sketch.ref())
+                        && sketch.ref().index() == 0) {
+                    links.pass(peer, Sketch.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                }
+            }
+        };
+        var deaf = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (!(message instanceof Message.Warning)) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
+        Script forked = new Script(7).withoutSuspension().during(4, 10, new Trouble.Lie(List.of(6), "fork", forker));
+
+        assertThat(kept(forked.run(10)).counts().of(Mark.FORKERS_FOUND))
+                .as("node 5 heeds a warning")
+                .isEqualTo(6);
+        forked.during(4, 10, new Trouble.Lie(List.of(5), "deaf", _ -> deaf));
+        assertThat(kept(forked.run(10)).counts().of(Mark.ACCOMPLICES_SHUNNED)).isPositive();
+    }
+
+    @Test
+    void aFloodOfEventsIsCutToItsCreatorsBudget() {
+        int healthy = kept(new Script(7).run(14)).maxEventsHeld();
+        Result result = among7(new Trouble.Lie(GANG, "orphans", insider -> new Flooder(insider, Flooder.Kind.ORPHANS)));
+
+        assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isPositive();
+        assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
+    }
+
+    @Test
+    void aFloodOfStatusesGoesUnanswered() {
+        Result result =
+                among7(new Trouble.Lie(GANG, "statuses", insider -> new Flooder(insider, Flooder.Kind.STATUSES)));
+
+        assertThat(result.counts().of(Mark.MESSAGES_OVER_LIMIT)).isPositive();
+    }
+
+    @Test
+    void slanderConvictsNobody() {
+        var slander = new Trouble.Lie(GANG, "slander", insider -> new Flooder(insider, Flooder.Kind.SLANDER));
+        Result result = kept(new Script(7).during(4, 8, slander).run(12));
+
+        assertThat(result.counts().of(Mark.PARCELS_SPOILED)).isPositive();
+        assertThat(result.counts().of(Mark.EVENTS_REJECTED)).isPositive();
+        assertThat(result.counts().of(Mark.FORKERS_FOUND)).isZero();
+    }
+
+    @Test
+    void falseVouchesGetNoForgeryTrusted() {
+        assertThat(among7(new Trouble.Lie(GANG, "vouches", Tricks::vouchFalsely))
+                        .counts()
+                        .of(Mark.ITEMS_TRUSTED))
+                .isPositive();
+    }
+
+    @Test
+    void spoiledSharesAreFoundAndLeftOut() {
+        Result result = among7(new Trouble.Lie(List.of(0, 1), "spoiled", _ -> Tricks.spoilShares()));
+
+        assertThat(result.counts().of(Mark.SHARES_SPOILED)).isPositive();
+    }
+
+    @Test
+    void twinsAreCaughtAndSuspended() {
+        Result result = kept(new Script(7)
+                .during(4, 12, new Twins(GANG, List.of(0, 1), false))
+                .run(12));
+
+        assertThat(result.counts().of(Mark.FORKERS_FOUND)).isPositive();
+        assertThat(result.counts().of(Mark.EPOCHS_ENTERED)).isGreaterThanOrEqualTo(5);
+    }
+
+    @Test
+    void aHostileSchedulerSplitsElectionsAndOnlyDelaysThem() {
+        long usual = kept(new Script(7).run(14)).counts().of(Mark.ROUNDS_DECIDED_LATE);
+
+        assertThat(among7(new Trouble.SplitVotes()).counts().of(Mark.ROUNDS_DECIDED_LATE))
+                .isGreaterThan(usual);
+    }
+
+    /** The control: the checker is not blind. Each honest node makes a supermajority with one set of twins. */
+    @Test
+    void withHalfOfTheNodesForkingTheCheckerSeesTwoOrders() {
+        Result result = new Script(4)
+                .during(4, 14, new Twins(List.of(2, 3), List.of(1), true))
+                .during(4, 14, new Trouble.Partition(List.of(0), List.of(1), false))
+                .run(14);
+
+        assertThat(result.violations()).extracting(Violation::promise).contains(Promise.P2);
+    }
+}
