@@ -5,7 +5,7 @@ import coop.tidewater.lab.sim.net.Topology;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Draws what goes wrong in a random run. No disk is lost and nobody lies, so any number of nodes may be hit at once. */
+/** Draws what goes wrong in a random run. These lose no disk and tell no lie, so any number of nodes may be hit at once. */
 final class RandomTroubles {
     private static final int MAX_TROUBLES = 10;
     private static final int MAX_FLAPS = 12;

@@ -1,6 +1,7 @@
 package coop.tidewater.node.core;
 
 import java.util.OptionalLong;
+
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 final class Peer {
     private static final int ASSUMED_ROUND_TRIP_MILLIS = 200;
@@ -79,10 +80,10 @@ final class Peer {
         unechoedMillis = unechoedMillis < 0 ? nowMillis : unechoedMillis;
     }
 
-/** Only the echo of a status counts, or a liar could pass for the nearest peer. */
-OptionalLong tripOfEcho(long sentMillis, long nowMillis) {
-boolean isAwaited = sentMillis == unechoedMillis;
-unechoedMillis = sentMillis >= unechoedMillis ? -1 : unechoedMillis;
-return isAwaited ? OptionalLong.of(nowMillis - sentMillis) : OptionalLong.empty();
-}
+    /** Only the echo of a status counts, or a liar could pass for the nearest peer. */
+    OptionalLong tripOfEcho(long sentMillis, long nowMillis) {
+        boolean isAwaited = sentMillis == unechoedMillis;
+        unechoedMillis = sentMillis >= unechoedMillis ? -1 : unechoedMillis;
+        return isAwaited ? OptionalLong.of(nowMillis - sentMillis) : OptionalLong.empty();
+    }
 }

@@ -109,7 +109,11 @@ public final class Replica {
             case Message.Warning warning -> epoch.receive(peer, warning);
             case Message.Pull pull -> epoch.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
-case Message.Echo echo -> context.peers().get(peer).tripOfEcho(echo.sentMillis(), context.nowMillis()).ifPresent(millis -> outbox.uplink().sawEcho(peer, millis));
+            case Message.Echo echo ->
+                context.peers()
+                        .get(peer)
+                        .tripOfEcho(echo.sentMillis(), context.nowMillis())
+                        .ifPresent(millis -> outbox.uplink().sawEcho(peer, millis));
 
             case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
             case Message.Declined declined -> outbox.declined(peer, declined.number());

@@ -16,16 +16,16 @@ final class Tips {
     private final @Nullable Event[] newest;
     private final BitSet forkers = new BitSet();
     private final long[] shunnedMillis;
-private final long[] debtUntilMillis;
+    private final long[] debtUntilMillis;
     private final long[] caughtMillis;
 
-private long rankedMillis;
+    private long rankedMillis;
     private long pardonedThroughMillis = UNKNOWN;
 
     Tips(int rosterSize) {
         caughtMillis = new long[rosterSize];
         shunnedMillis = new long[rosterSize];
-debtUntilMillis = new long[rosterSize];
+        debtUntilMillis = new long[rosterSize];
         newest = new Event[rosterSize];
     }
 
@@ -71,25 +71,26 @@ debtUntilMillis = new long[rosterSize];
         return caughtMillis[forker];
     }
 
-/** Leaves the creator's events unnamed while it works off this debt, or until it has added none for a while. */
-void shun(int creator, long nowMillis, long debtMillis) {
-debtUntilMillis[creator] = (isShunned(creator, nowMillis) ? debtUntilMillis[creator] : nowMillis) + debtMillis;
-shunnedMillis[creator] = nowMillis;
-pardonedThroughMillis = UNKNOWN;
-}
+    /** Leaves the creator's events unnamed while it works off this debt, or until it has added none for a while. */
+    void shun(int creator, long nowMillis, long debtMillis) {
+        debtUntilMillis[creator] = (isShunned(creator, nowMillis) ? debtUntilMillis[creator] : nowMillis) + debtMillis;
+        shunnedMillis[creator] = nowMillis;
+        pardonedThroughMillis = UNKNOWN;
+    }
 
-private boolean isShunned(int creator, long nowMillis) {
-return nowMillis < Math.min(debtUntilMillis[creator], shunnedMillis[creator] + MAX_SHUN_MILLIS);
-}
+    private boolean isShunned(int creator, long nowMillis) {
+        return nowMillis < Math.min(debtUntilMillis[creator], shunnedMillis[creator] + MAX_SHUN_MILLIS);
+    }
 
-/** Shunning is no verdict. Those with the least debt are named anyway, as far as it takes to make a supermajority. */
-boolean mayName(int creator, long nowMillis) {
-return !isForker(creator) && (!isShunned(creator, nowMillis) || debtUntilMillis[creator] <= pardonedThroughMillis(nowMillis));
-}
+    /** Shunning is no verdict. Those with the least debt are named anyway, as far as it takes to make a supermajority. */
+    boolean mayName(int creator, long nowMillis) {
+        return !isForker(creator)
+                && (!isShunned(creator, nowMillis) || debtUntilMillis[creator] <= pardonedThroughMillis(nowMillis));
+    }
 
     private long pardonedThroughMillis(long nowMillis) {
         if (pardonedThroughMillis == UNKNOWN || nowMillis != rankedMillis) {
-rankedMillis = nowMillis;
+            rankedMillis = nowMillis;
             pardonedThroughMillis = IntStream.range(0, newest.length)
                     .filter(creator -> !isForker(creator))
                     .mapToLong(creator -> isShunned(creator, nowMillis) ? debtUntilMillis[creator] : 0)
