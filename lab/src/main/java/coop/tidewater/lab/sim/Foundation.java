@@ -44,13 +44,17 @@ record Foundation(
     static Foundation of(Plan plan) {
         var roster = new Roster(
                 0,
-IntStream.range(0, plan.membership().founders()).mapToObj(CheapNotary::seatOf).toList());
-Genesis.Discipline discipline = plan.membership().discipline();
-return plan.isRealistic() ? real(plan.population(), roster, discipline, upkeepOf(plan.seed())) : standIn(roster, discipline);
-}
+                IntStream.range(0, plan.membership().founders())
+                        .mapToObj(CheapNotary::seatOf)
+                        .toList());
+        Genesis.Discipline discipline = plan.membership().discipline();
+        return plan.isRealistic()
+                ? real(plan.population(), roster, discipline, upkeepOf(plan.seed()))
+                : standIn(roster, discipline);
+    }
 
-static Upkeep upkeepOf(long seed) {
-return Upkeep.random(new SplittableRandom(~seed));
+    static Upkeep upkeepOf(long seed) {
+        return Upkeep.random(new SplittableRandom(~seed));
     }
 
     private static Foundation standIn(Roster roster, Genesis.Discipline discipline) {

@@ -108,7 +108,7 @@ class ComingBackTest {
         };
         Result result = new Script(4, seed)
                 .during(3, 4, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.EMPTY))
-                .during(3, 25, new Trouble.Lie(List.of(0, 1, 2), _ -> withholder))
+                .during(3, 25, new Trouble.Lie(List.of(0, 1, 2), "withholding", _ -> withholder))
                 .run(26);
 
         assertThat(result.violations()).isEmpty();

@@ -66,7 +66,18 @@ final class Script {
     Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
         var population = new Population(Workload.parse(WORKLOAD.formatted(seconds)), nodes);
         var plan = new Plan(
-seed, population, rules, Pace::standard, Topology.TARGET, Costs.TARGET, true, 0, spells, 0, 0, new Membership(nodes, discipline, motions));
+                seed,
+                population,
+                rules,
+                Pace::standard,
+                Topology.TARGET,
+                Costs.TARGET,
+                true,
+                0,
+                spells,
+                0,
+                0,
+                new Membership(nodes, discipline, motions));
         return Simulation.run(plan, 1, onlooker);
     }
 }

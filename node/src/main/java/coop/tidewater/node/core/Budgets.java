@@ -4,17 +4,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Bounds how fast the graph can be made to grow. Every event that is taken is paid for by a creator: its own, up to twice
- * the honest pace, or else a <em>sponsor</em>, whose event descends from it. A second event for a slot always needs one.
+ * Bounds how fast the graph can be made to grow. Every event that is taken is paid for by a creator: its own, up to 1.5
+ * times the honest pace, or else a <em>sponsor</em>, whose event descends from it. A second event for a slot always needs one.
  *
  * <p>Creators pay, and not the peers that bring the events, because a creator that does not fork shows one chain to
  * everybody, and so has one budget for the whole network. An empty budget is never evidence, and always fills again.
  */
 final class Budgets {
-    private static final int OWN_PACES = 2;
+    private static final double OWN_PACES = 1.5;
 
     /** What has been saved up lets a node that was cut off take all that it missed at once. */
-    private static final int SAVED_SECONDS = 5;
+    private static final int SAVED_SECONDS = 7;
 
     private final Context context;
     private final Tips tips;

@@ -198,8 +198,8 @@ final class Epoch implements Intake.Listener {
         if (!event.payload().isEmpty()) {
             vouching.admitted(event);
             if (!tips.isForker(event.creator())) {
-outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
-}
+                outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
+            }
             if (author != null) {
                 author.hurryThrough(event.round());
             }

@@ -44,10 +44,10 @@ final class Outbox {
 
     private static final int LOST_MILLIS = 3_000;
 
-/** An item that was seen in another's event is given less time: a liar may have shown it in one that nobody names. */
-private static final int WATCHED_ROUNDS = 1;
+    /** An item that was seen in another's event is given less time: a liar may have shown it in one that nobody names. */
+    private static final int WATCHED_ROUNDS = 1;
 
-private static final int WATCHED_MILLIS = 1_000;
+    private static final int WATCHED_MILLIS = 1_000;
     private static final int FULL_MILLIS = 500;
     private static final int SHUN_MILLIS = 10_000;
 
@@ -67,7 +67,8 @@ private static final int WATCHED_MILLIS = 1_000;
     }
 
     /** Entries that left together: in a parcel to a carrier, or else in an event. */
-    private record Dispatch(@Nullable Peer carrier, List<Entry> entries, long round, long sentMillis, boolean isWatched) {}
+    private record Dispatch(
+            @Nullable Peer carrier, List<Entry> entries, long round, long sentMillis, boolean isWatched) {}
 
     private final Context context;
     private final Map<Item, Entry> unsettled = new HashMap<>();
@@ -235,7 +236,8 @@ private static final int WATCHED_MILLIS = 1_000;
     private void watch(long round) {
         if (!watched.isEmpty()) {
             context.tally().add(Mark.ITEMS_SIGHTED, watched.size());
-            dispatches.put(nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis(), true));
+            dispatches.put(
+                    nextNumber++, new Dispatch(null, new ArrayList<>(watched), round, context.nowMillis(), true));
             watched.clear();
         }
     }
@@ -270,7 +272,9 @@ private static final int WATCHED_MILLIS = 1_000;
         long ageMillis = now - dispatch.sentMillis();
         Peer carrier = dispatch.carrier();
         dispatch.entries().removeIf(entry -> entry.isSettled);
-        boolean isLost = dispatch.isWatched() ? certifiedRound > dispatch.round() + WATCHED_ROUNDS && ageMillis > WATCHED_MILLIS : certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
+        boolean isLost = dispatch.isWatched()
+                ? certifiedRound > dispatch.round() + WATCHED_ROUNDS && ageMillis > WATCHED_MILLIS
+                : certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
         boolean isOverdue = carrier != null
                 && (!carrier.isConnected
                         || (seesEvents
