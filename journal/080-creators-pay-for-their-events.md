@@ -25,7 +25,12 @@ machine was busy, so the rows show what stalled and are no fair comparison.
 | the same | `fork-bomb`, 52 nodes | three rounds in 5 s |
 | and a sponsor goes unnamed while in debt | `fork-bomb`, 40 nodes | two to four rounds a second |
 | the same | `fork-bomb`, 300 nodes, 8 s | p99 6.5 s, 4.3 s at a healthy entry node; 43,465 events held after 37 rounds |
-RESULTS
+| and the deepest in debt are pardoned last, and a sighted action is watched briefly | `fork-bomb`, 100 nodes, 10 s | p99 3.6 s, 1.9 s at a healthy entry node; 22,854 events held |
+| the same, with suspension on | `liars`, 100 nodes, 10 s | p99 8.0 s, at healthy entry nodes too; cause not found |
+
+The target is 5 s at 300 nodes with a peak of 30 s. No run here shows that it is met, and none was made at that size and
+length. Also, in these runs a bomber or a front could stay idle through a slip in `Ghostwriter`, mended since, so the
+bombs may have been weaker than they are now.
 
 ## What I guessed wrong
 
@@ -42,4 +47,4 @@ RESULTS
 
 A front that spends nothing itself, and only names another front, is not shunned. Chains shown to one peer only
 (`--scenario hoard`) are pulled a layer at a time; answering a pull with the ancestors too should mend that, and is not
-built. HOARD
+built. Its cost at scale has not been measured.

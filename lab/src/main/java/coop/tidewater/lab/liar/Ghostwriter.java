@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A liar's own copy of the graph, in which it can write events on parents that its replica would never choose, and still
- * claim the right round for them. It starts with the round after the first event that it learns.
+ * claim the right round for them. It starts two rounds after the first event that it learns, since
+ * events of the next round may have gone by already.
  */
 final class Ghostwriter {
     private static final int MIN_BEAT_MILLIS = 50;
@@ -50,7 +51,7 @@ final class Ghostwriter {
             epoch = event.epoch();
             graph = emptyGraph();
             graph.certifiedThrough(
-                    event.round() + 1 + insider.settings().rules().depth());
+                    event.round() + 2 + insider.settings().rules().depth());
             tips.clear();
             waiting.clear();
         }
