@@ -181,6 +181,10 @@ interface Trouble {
 
     /** The nodes' messages pass through a middleman. From then on the nodes no longer count as honest. */
     record Lie(List<Integer> nodes, String name, Function<Insider, Middleman> liar) implements Trouble {
+        Lie(List<Integer> nodes, Function<Insider, Middleman> liar) {
+            this(nodes, "by hand", liar);
+        }
+
         static Lie of(Fault.Lie lie, List<Integer> gang) {
             return new Lie(gang, lie.toString(), insider -> Middleman.of(lie, gang, insider));
         }
