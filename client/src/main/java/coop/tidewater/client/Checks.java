@@ -6,9 +6,12 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -50,6 +53,11 @@ final class Checks {
             check(block.hasItsBody(), "a block's body is not its own");
             CertifiedHeader certified = verifier.verified(block.certified())
                     .orElseThrow(() -> LedgerException.forged("a block's certificate does not hold"));
+            Roster roster = verifier.roster(block.header().epoch()).orElseThrow();
+            for (SignedHeader event : block.forgedEvents()) {
+                Seat forger = roster.seat(event.header().slot().creator());
+                check(event.isSignedBy(forger.nodeKey(), verifier.network()), "a block's evidence is not signed");
+            }
             blocks.add(new Block(certified, block.body()));
         }
         return blocks;

@@ -247,6 +247,22 @@ class LyingNodeTest {
                 .isInstanceOf(UnprovedException.class);
     }
 
+    /** The header's hash of the body leaves that signature out. */
+    @Test
+    void aBlockWithAFalseSignatureInItsEvidenceIsCaught() {
+        Event misSigned = Event.create(
+                node.network,
+                0,
+                new Slot(2, 0, 0),
+                List.of(),
+                0,
+                Payload.of(List.of(new Item(new byte[] {1}))),
+                hash -> ScriptedNode.keysOf(1).nodeKey().sign(hash.bytes()));
+        node.order(CheckedEvent.of(misSigned, node.network, node.ledger.roster()));
+
+        assertCaught(new Response.Blocks(node.ledger.blocks(2, 1)), client -> client.blocks(2));
+    }
+
     @Test
     void aReceiptFileVerifiesOfflineAcrossEpochsAndNoByteOfItCanChange() {
         node.admitAnotherSeat();
