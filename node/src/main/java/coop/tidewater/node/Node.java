@@ -126,7 +126,8 @@ public final class Node implements AutoCloseable {
                 recovery.diskIsOriginal(),
                 seed);
         announce(genesis, start, keys);
-        var settings = Settings.standard(config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
+        var settings = Settings.standard(
+                config.eventMillis(), config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         var replica = new Replica(start, settings, notary, clock, tapped);
         var metrics = new Metrics(registry);

@@ -45,6 +45,7 @@ public record NodeConfig(
         Map<Integer, Address> detours,
         int uplinkMegabits,
         boolean sharesChecking,
+        int eventMillis,
         int clockOffsetMillis,
         long historyBytes,
         int snapshotBlocks) {
@@ -72,6 +73,7 @@ public record NodeConfig(
                 detoursIn(settings),
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
                 settings.optional("checking", NodeConfig::isShared).orElse(true),
+                settings.optional("event-millis", wholeNumber(0, 300)).orElse(0),
                 settings.optional("clock-offset-millis", wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE))
                         .orElse(0),
                 settings.optional("history", NodeConfig::historyCalled).orElse(DEFAULT_HISTORY_BYTES),

@@ -247,7 +247,6 @@ final class Epoch implements Intake.Listener {
         if (chain.certifiedRound() > certifiedRound) {
             certifiedRound = chain.certifiedRound();
             intake.certifiedThrough(certifiedRound);
-            vouching.forgetBelow(graph.floor());
         }
     }
 

@@ -30,8 +30,11 @@ public record Pace(
     private static final int AMPLE_ROUND_MILLIS = 210;
 
     /** Every event costs every node a message and a signature check, so 300 nodes take 107 ms where four take 25. */
-    public static Pace standard(int rosterSize, long uplinkBytesPerSecond, boolean sharesChecking) {
-        int eventMillis = (int) Math.max(MIN_EVENT_MILLIS, 11 * Math.pow(rosterSize, 0.4));
+    public static int usualEventMillis(int rosterSize) {
+        return (int) Math.max(MIN_EVENT_MILLIS, 11 * Math.pow(rosterSize, 0.4));
+    }
+
+    public static Pace of(int rosterSize, int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking) {
         return new Pace(
                 rosterSize,
                 eventMillis,
@@ -43,6 +46,6 @@ public record Pace(
     }
 
     public static Pace standard(int rosterSize) {
-        return standard(rosterSize, TARGET_UPLINK_BYTES_PER_SECOND, true);
+        return of(rosterSize, usualEventMillis(rosterSize), TARGET_UPLINK_BYTES_PER_SECOND, true);
     }
 }

@@ -29,7 +29,7 @@ final class Repair {
     private static final int MAX_RETRY_MILLIS = 2_000;
     private static final int MAX_FANOUT = 8;
     private static final int CANDIDATES = 8;
-    private static final int MAX_GAPS_SEARCHED = 64;
+    private static final int MAX_GAPS_SEARCHED = 32;
 
     /**
      * Each peer is asked for its part of this, or for as many events as it makes. Without a limit a node that has much
@@ -59,6 +59,11 @@ final class Repair {
 
     private static final int MAX_PROBE_DOUBLINGS = 5;
 
+    /** Looking after thousands of gaps must leave the thread time to take in the blocks that would close them. */
+    private static final int VISITS_PER_SECOND = 60_000;
+
+    private static final int VISITS_AT_ONCE = 2_000;
+
     /** A missing event. */
     private static final class Gap {
         final Want want;
@@ -83,12 +88,14 @@ final class Repair {
 
     private final Context context;
     private final long epoch;
+    private final int tolerated;
     private final int delayMillis;
     private final double pullsPerSecond;
     private final int pullsAtOnce;
     private final int maxGapsPerPeer;
     private final Tips tips;
     private final Orphans orphans;
+    private final Allowance visits = new Allowance();
     private final Map<Want, Gap> gaps = new LinkedHashMap<>();
     private final Map<Integer, Integer> gapsByOpener = new HashMap<>();
     private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
@@ -97,6 +104,7 @@ final class Repair {
         this.tips = tips;
         this.context = context;
         this.epoch = roster.epoch();
+        this.tolerated = roster.tolerated();
         this.delayMillis = pace.pullDelayMillis();
         this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
         this.maxGapsPerPeer = ALL_PEERS_GAPS / roster.size();
@@ -208,7 +216,11 @@ final class Repair {
         long now = context.nowMillis();
         var pulls = new TreeMap<Integer, List<Want>>();
         while (!schedule.isEmpty() && (!schedule.peek().isOpen || schedule.peek().dueMillis <= now)) {
+            if (schedule.peek().isOpen && visits.refill(now, VISITS_PER_SECOND, VISITS_AT_ONCE) <= 0) {
+                break;
+            }
             Gap gap = schedule.remove();
+            visits.spend(gap.isOpen ? 1 : 0);
             if (gap.isOpen && isStillWanted(gap)) {
                 boolean canWait = fromRound > 0
                         && (gap.want.round() < fromRound
@@ -220,7 +232,7 @@ final class Repair {
             }
         }
         pulls.forEach(this::send);
-        return schedule.isEmpty() ? Long.MAX_VALUE : schedule.peek().dueMillis;
+        return schedule.isEmpty() ? Long.MAX_VALUE : Math.max(now + 1, schedule.peek().dueMillis);
     }
 
     private static boolean isStillWanted(Gap gap) {
@@ -249,12 +261,14 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        BitSet holders = gap.pulls < 2 && !gap.wasThrottled ? gap.holders : holdersOfDescendants(gap);
+        boolean needsMoreHolders = (gap.pulls >= 2 || gap.wasThrottled) && gap.holders.cardinality() <= tolerated;
+        BitSet holders = needsMoreHolders ? holdersOfDescendants(gap) : gap.holders;
         boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
         boolean isLongShot = isProbe || gap.pulls >= HOPEFUL_PULLS;
         List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, isLongShot);
+        visits.spend((double) holders.cardinality() / CANDIDATES);
         gap.wasThrottled = chosen.isEmpty();
         if (chosen.isEmpty()) {
             return (isLongShot ? ORPHAN_PATIENCE_MILLIS : 0)
@@ -279,6 +293,7 @@ final class Repair {
         var queue = new ArrayDeque<>(List.of(missing));
         while (!queue.isEmpty()) {
             Gap gap = queue.remove();
+            visits.spend(1);
             holders.or(gap.holders);
             for (int i = Math.min(CANDIDATES, gap.dependents.size()); i > 0 && seen.size() < MAX_GAPS_SEARCHED; i--) {
                 EventRef child = gap.dependents

@@ -9,10 +9,15 @@ import java.util.function.IntFunction;
  * @param pace for a roster of a given size
  */
 public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
-    public static Settings standard(long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
+    public static Settings standard(
+            int leastEventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
         return new Settings(
                 Rules.STANDARD,
-                size -> Pace.standard(size, uplinkBytesPerSecond, sharesChecking),
+                size -> Pace.of(
+                        size,
+                        Math.max(leastEventMillis, Pace.usualEventMillis(size)),
+                        uplinkBytesPerSecond,
+                        sharesChecking),
                 Memo.NONE,
                 replayLimit);
     }

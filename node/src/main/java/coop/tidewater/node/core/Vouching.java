@@ -1,6 +1,7 @@
 package coop.tidewater.node.core;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.Cases.Case;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -41,18 +42,6 @@ final class Vouching {
     /** A voucher may name this many times the events that the network makes, and save up for as many seconds. */
     private static final int VOUCHED_SLACK = 2;
 
-    /** An event with items, from its admission until it is ordered. */
-    private static final class Case {
-        final EventRef ref;
-        final BitSet vouchers = new BitSet();
-        final boolean isChecked;
-
-        Case(EventRef ref, boolean isChecked) {
-            this.ref = ref;
-            this.isChecked = isChecked;
-        }
-    }
-
     private record Waiting(int voucher, Vouch vouch, long arrivedMillis) {}
 
     private final Context context;
@@ -62,7 +51,7 @@ final class Vouching {
     private final Chain chain;
     private final boolean isShared;
     private final int self;
-    private final List<List<Case>> casesByCreator;
+    private final Cases cases;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final int[] waitingByVoucher;
     private final List<Allowance> vouchedSlots;
@@ -84,8 +73,7 @@ final class Vouching {
         this.chain = parts.chain();
         this.isShared = parts.pace().sharesChecking();
         this.self = roster.creatorOf(context.self());
-        this.casesByCreator =
-                Stream.<List<Case>>generate(ArrayList::new).limit(roster.size()).toList();
+        this.cases = new Cases(roster.size());
         this.waitingByVoucher = new int[roster.size()];
         this.vouchedSlots = Stream.generate(Allowance::new).limit(roster.size()).toList();
         this.vouchedSlotsPerSecond =
@@ -108,11 +96,11 @@ final class Vouching {
         }
         // An event of a certified round was nearly always applied with it, as after a restart.
         boolean isOnDuty = !relieved.get(event.creator()) && event.round() > chain.certifiedRound();
-        var opened = new Case(event.ref(), isOnDuty);
+        var opened = new Case(event.ref(), new BitSet(roster.size()), isOnDuty);
         // An honest creator checks what it carries, so its signature is its vouch.
-        opened.vouchers.set(event.creator());
-        casesByCreator.get(event.creator()).add(opened);
-        if (opened.isChecked) {
+        opened.vouchers().set(event.creator());
+        cases.open(opened);
+        if (opened.isChecked()) {
             check(event);
         }
     }
@@ -125,7 +113,7 @@ final class Vouching {
     /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
     void foundGood(EventRef event) {
         if (event.creator() < roster.size()
-                && caseOf(event) != null
+                && cases.find(event) != null
                 && !tips.isForker(event.creator())
                 && foundGood.size() < Vouch.MAX_EVENTS) {
             foundGood.add(event);
@@ -152,15 +140,16 @@ final class Vouching {
                                 context.nowMillis(),
                                 vouchedSlotsPerSecond,
                                 VOUCHED_SLACK * vouchedSlotsPerSecond)) {
-            waitingByVoucher[voucher]++;
-            waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
-            countArrived(2);
+            if (!count(voucher, vouch)) {
+                waitingByVoucher[voucher]++;
+                waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
+            }
         }
     }
 
-    /** Counts the oldest vouches, as far as their events are here. */
-    private void countArrived(int most) {
-        for (int left = Math.min(most, waiting.size()); left > 0; left--) {
+    /** Counts the vouches that came before their events. */
+    private void countWaiting() {
+        for (int left = waiting.size(); left > 0; left--) {
             Waiting next = waiting.removeFirst();
             if (count(next.voucher(), next.vouch()) || context.nowMillis() - next.arrivedMillis() > MAX_WAIT_MILLIS) {
                 waitingByVoucher[next.voucher()]--;
@@ -182,43 +171,32 @@ final class Vouching {
         }
         if (vouch.isFor(Arrays.asList(events))) {
             for (EventRef event : events) {
-                Case vouched = caseOf(event);
+                Case vouched = cases.find(event);
                 if (vouched != null) {
-                    vouched.vouchers.set(voucher);
+                    vouched.vouchers().set(voucher);
                 }
             }
         }
         return true;
     }
 
-    private @Nullable Case caseOf(EventRef event) {
-        List<Case> cases = casesByCreator.get(event.creator());
-        for (int i = cases.size() - 1; i >= 0; i--) {
-            EventRef ref = cases.get(i).ref;
-            if (ref.packedSlot() == event.packedSlot() && (ref == event || ref.equals(event))) {
-                return cases.get(i);
-            }
-        }
-        return null;
-    }
-
     /** The last moment: each of these events is now either trusted or checked. */
     void ordered(List<Event> events) {
-        countArrived(waiting.size());
+        countWaiting();
         for (Event event : events) {
-            Case closed = caseOf(event.ref());
+            Case closed = cases.find(event.ref());
             if (closed == null) {
                 continue;
             }
-            casesByCreator.get(event.creator()).remove(closed);
-            if (!closed.isChecked && closed.vouchers.cardinality() > roster.tolerated()) {
+
+            if (!closed.isChecked() && closed.vouchers().cardinality() > roster.tolerated()) {
                 context.tally().add(Mark.ITEMS_TRUSTED, event.payload().count());
                 context.effects().trust(event, roster);
-            } else if (!closed.isChecked) {
+            } else if (!closed.isChecked()) {
                 context.tally().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
                 check(event);
             }
-            reviewDuty(event.creator(), closed.vouchers);
+            reviewDuty(event.creator(), closed.vouchers());
         }
     }
 
@@ -235,9 +213,5 @@ final class Vouching {
         } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
             relieved.set(creator);
         }
-    }
-
-    void forgetBelow(long floor) {
-        casesByCreator.forEach(cases -> cases.removeIf(stale -> stale.ref.round() < floor));
     }
 }

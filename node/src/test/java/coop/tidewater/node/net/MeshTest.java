@@ -269,6 +269,7 @@ class MeshTest {
                     true,
                     0,
                     0,
+                    0,
                     1);
             mesh = new Mesh(config, keys.nodeKey(), NETWORK, roster, this);
             mesh.start();
