@@ -1,55 +1,62 @@
-// A relay on every link between two nodes, so that any link can be cut without a word to either end.
+// A relay on every link between two nodes, so that any link can be cut without a word to either end. The relays have a thread
+// of their own, or busy clients would slow the links down.
 import { once } from 'node:events';
 import { connect, createServer } from 'node:net';
+import { Worker, isMainThread, parentPort, workerData } from 'node:worker_threads';
 
 export class Switchboard {
-  #ports = new Map();
-  #flows = new Set();
-  #cuts = new Set();
+  #links;
+  #cuts;
+  #worker;
 
   async open(places) {
-    for (const from of places.keys()) {
-      for (const [to, { peer }] of places.entries()) {
-        if (from === to) continue;
-        const server = createServer({ noDelay: true }, (caller) => this.#relay(caller, from, to, peer)).listen(0, '127.0.0.1');
-        await once(server, 'listening');
-        this.#ports.set(`${from} ${to}`, [from, to, server.address().port]);
-      }
-    }
+    // How many cuts there are from each node to each other. It is shared, so that a cut holds from the moment it is made.
+    this.#cuts = places.map(() => new Int32Array(new SharedArrayBuffer(4 * places.length)));
+    this.#worker = new Worker(new URL(import.meta.url), { workerData: { places, cuts: this.#cuts } });
+    [this.#links] = await once(this.#worker, 'message');
   }
 
   /** The lines of a node's configuration that lead its calls through here. */
   settingsOf(node) {
-    return [...this.#ports.values()].filter(([from]) => from === node).map(([, to, port]) => `dial.${to} = 127.0.0.1:${port}`);
+    return this.#links.filter(({ from }) => from === node).map(({ to, port }) => `dial.${to} = 127.0.0.1:${port}`);
   }
 
   /** Holds back all bytes for which `isCut(from, to)`, until the function that it returns is called. */
   cut(isCut) {
-    this.#cuts.add(isCut);
-    this.#flows.forEach((flow) => this.#regulate(flow));
+    const count = (change) => this.#links.forEach(({ from, to }) => isCut(from, to) && Atomics.add(this.#cuts[from], to, change));
+    count(1);
     return () => {
-      this.#cuts.delete(isCut);
-      this.#flows.forEach((flow) => this.#regulate(flow));
+      count(-1);
+      this.#worker.postMessage('healed');
     };
   }
+}
 
-  #relay(caller, from, to, address) {
-    const [host, port] = address.split(':');
+const held = new Set();
+
+function carry(source, sink, from, to) {
+  source.on('data', (data) => {
+    if (Atomics.load(workerData.cuts[from], to) === 0) return sink.write(data);
+    held.add(source.pause());
+    source.unshift(data);
+  });
+  source.on('error', () => source.destroy());
+  source.on('close', () => sink.destroySoon());
+}
+
+async function listen(from, to) {
+  const [host, port] = workerData.places[to].peer.split(':');
+  const server = createServer({ noDelay: true }, (caller) => {
     const callee = connect({ host, port, noDelay: true });
-    for (const flow of [{ source: caller, sink: callee, from, to }, { source: callee, sink: caller, from: to, to: from }]) {
-      this.#flows.add(flow);
-      flow.source.on('data', (data) => flow.sink.write(data));
-      flow.source.on('error', () => flow.source.destroy());
-      flow.source.on('close', () => {
-        this.#flows.delete(flow);
-        flow.sink.destroySoon();
-      });
-      this.#regulate(flow);
-    }
-  }
+    carry(caller, callee, from, to);
+    carry(callee, caller, to, from);
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  return { from, to, port: server.address().port };
+}
 
-  #regulate({ source, from, to }) {
-    if ([...this.#cuts].some((isCut) => isCut(from, to))) source.pause();
-    else source.resume();
-  }
+if (!isMainThread) {
+  const nodes = [...workerData.places.keys()];
+  parentPort.on('message', () => held.forEach((source) => held.delete(source) && source.resume()));
+  parentPort.postMessage(await Promise.all(nodes.flatMap((from) => nodes.filter((to) => to !== from).map((to) => listen(from, to)))));
 }
