@@ -7,7 +7,7 @@ is 24 million actions.
 
 | | |
 |---|---|
-| a RocksDB key for each id | a random put each, 5.9 µs by the design's figure: 0.24 core, and as many deletions |
+| a RocksDB key for each id | a random put each, 5.9 µs by an earlier estimate: 0.24 core, and as many deletions |
 | a table in memory | 190 MB or more, and rebuilt at each start |
 | **8 bytes appended to one of 1,024 buckets, saved at each checkpoint over the oldest of 256 segments** | 1,024 puts a checkpoint; 270 MB of disk at most; nothing to delete |
 

@@ -18,5 +18,5 @@ every other node's ordered events with those it was made from.
 parents (`Intake.complete`, 24%) and looking them up again (`Rounds.end`, 8%); the agendas' queues and mail took 7%.
 
 **What is left out on purpose.** The replica's CPU time is not charged: a guess would only blur the figures that the
-benchmarks measure. Clients' trips are charged, although the design's model stops at the entry node, so simulated waits are
+benchmarks measure. Clients' trips are charged, although the first sketch of the model stopped at the entry node, so simulated waits are
 20 to 160 ms above that model's.

@@ -1,6 +1,6 @@
 # How the benchmark stages leaving, old disks and lies
 
-WORKLOADS.md leaves some things open. Where it does, the harder reading was taken. None of the alternatives was built.
+The definition of the workloads leaves some things open. Where it does, the harder reading was taken. None of the alternatives was built.
 
 - **Leaving** goes through a client of its own, as proposal, approvals and enactment, one node after another. So each node ends an
   epoch: `churn.json` on 16 nodes has eight. The operators' receipts are checked against the final order like any others. A node

@@ -16,7 +16,7 @@ All but 3 and 6 are in the simulator's `AttacksTest`; none was run on real proce
 **The choice in 1.** Dropping the signature from the evidence is simpler, but then only the certificate says that the
 node lied, and the proof no longer stands alone. Putting the signature under the event's hash would make the two a fork, but
 changes every name in the graph. So bodies may now differ in those 64 bytes. Neither
-other option was built. The design knew this attack for coins; it came back where the ledger met the graph.
+other option was built. This attack was known for coins; it came back where the ledger met the graph.
 
 **Wrong guesses.** Four liars who simply withhold blocks did not keep a node out. Probably they time out together, and are
 shunned together. It took liars who answer just in time. An early test of 5 passed during the very stall that it was

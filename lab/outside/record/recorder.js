@@ -8,7 +8,7 @@ import { Courier, within } from './courier.js';
 import { Crowd } from './crowd.js';
 import { now } from './log.js';
 
-/** The design gives a node that comes back two minutes. Nothing else may take longer. */
+/** A node that comes back is given two minutes. Nothing else may take longer. */
 const DEADLINE_MILLIS = 120_000;
 const TICK_MILLIS = 20;
 const POLL_MILLIS = 250;

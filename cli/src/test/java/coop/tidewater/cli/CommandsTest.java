@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,48 +15,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class CommandsTest {
-    @TempDir
-    Path folder;
+    private final Path folder;
+    private final Terminal terminal;
 
-    private record Result(int exitCode, String output) {}
-
-    private Result run(String wallet, String line) {
-        var output = new StringWriter();
-        var arguments = new ArrayList<>(List.of(line.replace("@", folder + "/").split(" ")));
-        arguments.add("--dir=" + folder.resolve(wallet));
-        var writer = new PrintWriter(output, true);
-        int exitCode = Commons.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
-        return new Result(exitCode, output.toString());
+    CommandsTest(@TempDir Path folder) {
+        this.folder = folder;
+        this.terminal = new Terminal(folder);
     }
 
     private String succeeds(String line) {
-        return succeeds("net", line);
-    }
-
-    private String succeeds(String wallet, String line) {
-        Result result = run(wallet, line);
-        assertThat(result.exitCode()).as(result.output()).isZero();
-        return result.output();
+        return terminal.succeeds("net", line);
     }
 
     private String fails(String line) {
-        Result result = run("net", line);
-        assertThat(result.exitCode()).as(result.output()).isOne();
-        return result.output();
+        return terminal.fails("net", line);
     }
 
-    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. */
     private static int freePorts() {
-        while (true) {
-            try {
-                return Ports.claim(ThreadLocalRandom.current().nextInt(20_000, 30_000), 4)
-                        .api()
-                        .getFirst()
-                        .port();
-            } catch (CommandException taken) {
-                // Try others.
-            }
-        }
+        return Terminal.freePorts(4).api().getFirst().port();
     }
 
     private Process up(int port) throws IOException {
@@ -143,7 +116,8 @@ class CommandsTest {
 
     @Test
     void everyCoopArrivesAtTheSameGenesis() {
-        IntStream.range(0, 4).forEach(id -> succeeds("" + id, "coop init --id " + id + " --address host" + id + ":1"));
+        IntStream.range(0, 4)
+                .forEach(id -> terminal.succeeds("" + id, "coop init --id " + id + " --address host" + id + ":1"));
         String found = "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out ";
 
         assertThat(succeeds(found + "@a @0/descriptor @1/descriptor @2/descriptor @3/descriptor"))

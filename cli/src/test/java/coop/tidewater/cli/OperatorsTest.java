@@ -8,15 +8,11 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -29,15 +25,17 @@ import org.junit.jupiter.api.io.TempDir;
 class OperatorsTest {
     private static final int SPARE_ADDRESS = 6;
 
-    @TempDir
-    Path folder;
-
-    private final Ports ports = freePorts();
+    private final Path folder;
+    private final Terminal terminal;
+    private final Ports ports = Terminal.freePorts(SPARE_ADDRESS + 1);
     private final Map<Integer, Node> running = new HashMap<>();
     private String network = "";
     private int proposals;
 
-    private record Result(int exitCode, String output) {}
+    OperatorsTest(@TempDir Path folder) {
+        this.folder = folder;
+        this.terminal = new Terminal(folder);
+    }
 
     @AfterEach
     void stopAll() {
@@ -53,7 +51,8 @@ class OperatorsTest {
         succeeds("coop0", "key new bob");
         succeeds("coop0", "enrol bob --as steward");
         succeeds("coop0", "pay bob 25 --as steward --receipt @old");
-        assertThat(run("coop0", "roster remove 3 --as operator").output()).contains("NOT done");
+        assertThat(terminal.run("coop0", "roster remove 3 --as operator").output())
+                .contains("NOT done");
 
         admitTwoBeforeEitherRuns();
         changeKeyAndAddress();
@@ -130,7 +129,7 @@ class OperatorsTest {
     private void removeTwoFounders() throws InterruptedException {
         enact("remove 0", 1, 2, 3, 4, 5);
         enact("remove 1", 2, 3, 4, 5);
-        assertThat(run("coop1", "roster remove 2 --as operator").exitCode()).isOne();
+        terminal.fails("coop1", "roster remove 2 --as operator");
         // It can learn nothing more, so it must not go on giving ever older reads.
         while (running.get(0).status().isServing()) {
             Thread.sleep(100);
@@ -179,28 +178,6 @@ class OperatorsTest {
     }
 
     private String succeeds(String wallet, String line) {
-        Result result = run(wallet, line);
-        assertThat(result.exitCode()).as("%s: %s", line, result.output()).isZero();
-        return result.output();
-    }
-
-    private Result run(String wallet, String line) {
-        var output = new StringWriter();
-        var arguments = new ArrayList<>(List.of(line.replace("@", folder + "/").split(" ")));
-        arguments.add("--dir=" + folder.resolve(wallet));
-        var writer = new PrintWriter(output, true);
-        int exitCode = Commons.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
-        return new Result(exitCode, output.toString());
-    }
-
-    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. */
-    private static Ports freePorts() {
-        while (true) {
-            try {
-                return Ports.claim(ThreadLocalRandom.current().nextInt(20_000, 30_000), SPARE_ADDRESS + 1);
-            } catch (CommandException taken) {
-                // Try others.
-            }
-        }
+        return terminal.succeeds(wallet, line);
     }
 }

@@ -1,0 +1,13 @@
+/**
+ * Real nodes under a workload's load and faults; docs/BENCHMARKS.md says how to run it. Start at {@link BenchCommand}.
+ *
+ * <pre>
+ * What to run     Plan, PlanOptions, NodeOptions, Founder, Output
+ * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Ports, Scratch, Shell
+ * Many machines   FleetCommand and its subcommands, Hosts
+ * The clients     ClientMachine, Endpoint, Meter
+ * The faults      Timeline, Saboteur, Part, Departures, Operators
+ * The checks      Audit, FinalOrder
+ * </pre>
+ */
+package coop.tidewater.lab.bench;

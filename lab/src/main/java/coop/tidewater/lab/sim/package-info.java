@@ -1,0 +1,14 @@
+/**
+ * The nodes' own code in simulated time; docs/SIMULATOR.md says what is modelled. Start at {@link Simulation}.
+ *
+ * <pre>
+ * What to run    SimCommand, Plan, Scenario, Tuning, Membership, Trouble
+ *   from a seed  RandomPlan, RandomTroubles, RandomReturns, RandomLies, Dice
+ * The world      World, Foundation, Crowd, Errand, Operators; net/ and time/
+ * One node       Machine, NodeProcess, Desk, Scribe, Costs, CheapNotary, Verdicts; store/
+ * Liars          Mole, Twins, FalseDonor
+ * The checks     Referee, Conduct, WatchedNotary, Audit
+ * The report     Chronicle, Result, Summary, Details, Waits, Spread, Counts, Json
+ * </pre>
+ */
+package coop.tidewater.lab.sim;

@@ -1,0 +1,22 @@
+/**
+ * The protocol between nodes, as one state machine with no I/O, threads or locks. Start at {@link Replica}. The package
+ * is flat so that its parts can stay hidden: only its edge and its messages are public.
+ *
+ * <pre>
+ * The edge             Replica, Effects, Clock, Notary
+ *   what it is given   Start, Settings, Pace, ReplayLimit
+ *   what it reports    Submission, Progress, Glimpse, Tally
+ * Messages             Message, Sketch, Vouch, Want, SlotCodec, Limits
+ * Actions going in     Outbox, Cargo, Sightings, Uplink
+ * One roster's graph   Epoch, Tips
+ *   own events         Gate, Author, Gossip
+ *   peers' events      Intake, Orphans, Orphan, Repair
+ *   their signatures   Vouching
+ *   liars              Budgets, Forkers
+ * Blocks               Chain, Shares, Durability
+ * Coming back          CatchUp, Supply
+ *   by a snapshot      Leap, Offers, Succession, Pieces, Restorer
+ * Used throughout      Context, Peers, Peer, Allowance, Rate
+ * </pre>
+ */
+package coop.tidewater.node.core;
