@@ -133,6 +133,7 @@ public final class LedgerClient implements AutoCloseable {
         return nodes;
     }
 
+    @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, as is wanted.
     private <T> CompletableFuture<T> attempt(
             Function<NodeClient, CompletableFuture<T>> ask, boolean changesState, ToLongFunction<T> positionOf) {
         CompletableFuture<T> result = new Attempts<>(nodes, ask, changesState, patience, transport.timer())

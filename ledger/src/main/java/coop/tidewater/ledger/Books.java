@@ -30,8 +30,7 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
     /** Goes on to the newest certified block on the disk, and syncs. */
     void replayOwnBlocks(History history) {
         try {
-            Optional<Block> next;
-            while ((next = history.block(chain.newest().header().height() + 1)).isPresent()) {
+            for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
                 Chain.Link link = chain.takeCertified(chain.replay(next.get()).header());
                 archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
             }
@@ -39,5 +38,9 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
             // The block changes a post that is being fetched anew. Peers have it, and the blocks after it.
         }
         archivist.sync();
+    }
+
+    private Optional<Block> nextBlockIn(History history) {
+        return history.block(chain.newest().header().height() + 1);
     }
 }

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** Questions the honest nodes once the load has drained: where they stand, their state hashes, and every balance. */
 final class Audit {
     /** A node that is behind is waited for as long as it comes closer this often. */
-    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Duration POLL_PERIOD = Duration.ofMillis(200);
     private static final int STATE_HASHES_COMPARED = 32;

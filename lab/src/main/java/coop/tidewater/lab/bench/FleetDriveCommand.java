@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -74,8 +75,9 @@ final class FleetDriveCommand implements Callable<Integer> {
         for (int node = 0; node < plan.nodes(); node++) {
             endpoints.add(new Endpoint(hosts.api(node).resolve(), hosts.api(node)));
         }
-        try (var clients = new ClientMachine(
-                plan, share, askForNetwork(endpoints, clock), endpoints, new Findings(), System.err::println)) {
+        Consumer<String> say = System.err::println;
+        try (var clients =
+                new ClientMachine(plan, share, askForNetwork(endpoints, clock), endpoints, new Findings(), say)) {
             List<Integer> unready = clients.awaitNodes(() -> clock.seconds() > -COUNTDOWN_SECONDS);
             System.err.printf(
                     "ready %.1f s before the start; nodes that do not serve: %s%n", -clock.seconds(), unready);

@@ -16,7 +16,7 @@ final class Withholder implements Middleman {
         this.insider = insider;
         var peers = new ArrayList<Integer>();
         insider.roster().seats().forEach(seat -> peers.add(seat.id()));
-        peers.remove((Integer) insider.self());
+        peers.removeIf(peer -> peer == insider.self());
         Collections.shuffle(peers, insider.random());
         this.favoured = Set.copyOf(peers.subList(0, Math.ceilDiv(peers.size(), 3)));
     }

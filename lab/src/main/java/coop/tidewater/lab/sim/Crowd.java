@@ -50,7 +50,7 @@ final class Crowd {
         this.actionsSigned = new int[plan.population().people()];
         this.waits = new Waits(plan);
         for (int phase = 0; phase < plan.workload().phases().size(); phase++) {
-            awaitArrival(phase, plan.phaseMicros(phase));
+            awaitArrival(phase, (double) plan.phaseMicros(phase));
         }
     }
 

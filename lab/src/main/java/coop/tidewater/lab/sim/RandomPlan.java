@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 
 /** The run that a seed stands for. Its rules are often far tighter than a real network's, so that rare paths run. */
 final class RandomPlan {
+    @SuppressWarnings("InlineFormatString") // It would bury the draws.
     private static final String WORKLOAD = """
             {"name": "random", "seed": %d, "members": 40, "spaces": 4, "coops": %d, "coop_skew": 0.9, "state_gb": 0,
              "mix": {"transfer": 0.5, "from_treasury": 0.1, "to_treasury": 0.1, "post": 0.2, "join": 0.05, "role": 0.05},

@@ -41,7 +41,7 @@ final class Turnstile {
         long periods = nowNanos / PERIOD_NANOS - period;
         if (periods > 0 || periods < -1) {
             long calmPeriods = Math.abs(periods) - (sawRefusal ? 1 : 0);
-            double factor = (sawRefusal ? CUT_PER_PERIOD : 1) * Math.pow(GROWTH_PER_PERIOD, calmPeriods);
+            double factor = (sawRefusal ? CUT_PER_PERIOD : 1) * Math.pow(GROWTH_PER_PERIOD, (double) calmPeriods);
             share = Math.clamp(share * factor, MIN_SHARE, 1);
             period += periods;
             arrivals = 0;

@@ -22,4 +22,8 @@ final class Allowance {
     void spend(double amount) {
         balance -= amount;
     }
+
+    void spend(long amount) {
+        spend((double) amount);
+    }
 }

@@ -33,6 +33,7 @@ final class Cases {
     }
 
     /** An honest creator's events are admitted in order, so the search ends at the first older slot. */
+    @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.
     @Nullable
     Case find(EventRef event) {
         for (int back = 0; back < PER_CREATOR; back++) {

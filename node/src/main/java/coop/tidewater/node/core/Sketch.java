@@ -130,6 +130,7 @@ public final class Sketch implements Message {
         return Optional.ofNullable(complete(parents));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.
     private static boolean isSame(List<EventRef> these, EventRef[] those) {
         for (int i = 0; i < those.length; i++) {
             EventRef parent = these.get(i);

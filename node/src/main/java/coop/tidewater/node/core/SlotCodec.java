@@ -13,6 +13,8 @@ import java.util.Arrays;
  * bytes where their hashes would take 10,000. A code names a recent round and a low index; the rare others follow.
  */
 final class SlotCodec {
+    private static final int CODE_BITS = 4;
+    private static final int CODE_MASK = (1 << CODE_BITS) - 1;
     private static final int ABSENT = 0;
     private static final int SPELLED_OUT = 15;
     private static final int INDEXES_PER_ROUND = 5;
@@ -31,7 +33,7 @@ final class SlotCodec {
         for (int creator = 0; creator < byCreator.length; creator++) {
             long slot = byCreator[creator];
             int code = slot < 0 ? ABSENT : codeOf(topRound - Slot.roundOf(slot), Slot.indexOf(slot));
-            codes[creator / 2] |= (byte) (code << 4 * (creator % 2));
+            codes[creator / 2] |= (byte) (code << shiftOf(creator));
             if (code == SPELLED_OUT) {
                 rare.varint(topRound - Slot.roundOf(slot)).varint(Slot.indexOf(slot));
             }
@@ -45,7 +47,7 @@ final class SlotCodec {
         var slots = new long[2 * codes.length];
         int count = 0;
         for (int creator = 0; creator < slots.length; creator++) {
-            int code = codes[creator / 2] >> 4 * (creator % 2) & 15;
+            int code = (codes[creator / 2] >> shiftOf(creator)) & CODE_MASK;
             if (code != ABSENT) {
                 long round = topRound - (code == SPELLED_OUT ? in.varint() : (code - 1) / INDEXES_PER_ROUND);
                 int index = code == SPELLED_OUT ? in.varint(Slot.MAX_INDEX) : (code - 1) % INDEXES_PER_ROUND;
@@ -54,6 +56,10 @@ final class SlotCodec {
             }
         }
         return Arrays.copyOf(slots, count);
+    }
+
+    private static int shiftOf(int creator) {
+        return CODE_BITS * (creator % 2);
     }
 
     private static int codeOf(long roundsBack, int index) {

@@ -134,9 +134,7 @@ final class Uplink {
     /** Takes these bytes for old events, if there is room. */
     boolean spare(long bytes) {
         double perSecond = spareBytesPerSecond();
-        boolean hasRoom = oldEventBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis / 1000) > 0;
-        oldEventBytes.spend(hasRoom ? bytes : 0);
-        return hasRoom;
+        return oldEventBytes.take((double) bytes, context.nowMillis(), perSecond, perSecond * eventMillis / 1000);
     }
 
     /** How much of its link the mean node's payload takes. */

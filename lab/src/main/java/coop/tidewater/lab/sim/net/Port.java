@@ -56,6 +56,7 @@ public final class Port {
         Arrays.fill(links, null);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A broadcast sends the very same message to each peer.
     public void send(int peer, Message message) {
         Link link = links[peer];
         if (link != null && link.isUp()) {
