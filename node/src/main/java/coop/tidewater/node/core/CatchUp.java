@@ -124,7 +124,9 @@ final class CatchUp {
     }
 
     private void fetchIfBehind() {
-        boolean isKeepingUp = context.nowMillis() - chain.selfCertifiedMillis() < PATIENCE_MILLIS && isCurrent();
+        boolean isKeepingUp = context.nowMillis() - chain.selfCertifiedMillis() < PATIENCE_MILLIS
+                && isCurrent()
+                && !context.peers().haveMovedOn();
         long next = chain.nextUncertifiedHeight();
         // One peer's claim is enough to ask for the next: it may be the only honest node that holds the certificate.
         long last = arrivedBytes > MAX_ARRIVED_BYTES ? next : Math.clamp(honestHeight, next, next + MAX_BLOCKS_AHEAD);

@@ -37,6 +37,7 @@ final class Epoch implements Intake.Listener {
     private final Outbox outbox;
     private final Intake intake;
     private final Gossip gossip;
+    private final Relays relays;
     private final Gate gate;
     private final Vouching vouching;
     private final Forkers forkers;
@@ -79,7 +80,8 @@ final class Epoch implements Intake.Listener {
         if (sawItBegin && newest == null) {
             gate.openFromTheStart();
         }
-        gossip = new Gossip(parts, this::signedRound);
+        relays = new Relays(context, roster);
+        gossip = new Gossip(parts, relays, this::signedRound);
         vouching = new Vouching(parts);
         forkers = new Forkers(parts);
         intake = new Intake(context, roster, pace, graph, tips, this);
@@ -153,6 +155,9 @@ final class Epoch implements Intake.Listener {
 
     void receive(int peer, Sketch sketch) {
         if (sketch.epoch() == roster.epoch() && !chain.isSuspended()) {
+            if (sketch.ref().creator() == roster.creatorOf(peer)) {
+                relays.heardFrom(sketch.ref().creator());
+            }
             intake.receive(peer, sketch);
         }
     }
@@ -187,6 +192,15 @@ final class Epoch implements Intake.Listener {
     }
 
     @Override
+    public void arrived(int bringer, EventRef event) {
+        if (event.round() >= certifiedRound
+                && !tips.isForker(event.creator())
+                && roster.seat(event.creator()).id() != bringer) {
+            relays.brought(bringer, event);
+        }
+    }
+
+    @Override
     public void admitted(Event event, boolean isLogged) {
         context.tally().add(Mark.EVENTS_ADMITTED);
         if (!isLogged) {
@@ -194,6 +208,9 @@ final class Epoch implements Intake.Listener {
         }
         if (event.round() > certifiedRound) {
             forkers.admitted(event);
+            if (!tips.isForker(event.creator())) {
+                gossip.relay(event);
+            }
         }
         if (!event.payload().isEmpty()) {
             vouching.admitted(event);

@@ -32,6 +32,7 @@ final class Gossip {
     private final Tips tips;
     private final Chain chain;
     private final Uplink uplink;
+    private final Relays relays;
     private final LongSupplier signedRound;
 
     /** Peers whose status for this epoch has arrived. */
@@ -40,7 +41,7 @@ final class Gossip {
     private long statusMillis;
     private int statusTurn;
 
-    Gossip(Epoch.Parts parts, LongSupplier signedRound) {
+    Gossip(Epoch.Parts parts, Relays relays, LongSupplier signedRound) {
         this.context = parts.context();
         this.roster = parts.roster();
         this.pace = parts.pace();
@@ -48,6 +49,7 @@ final class Gossip {
         this.tips = parts.tips();
         this.chain = parts.chain();
         this.uplink = parts.outbox().uplink();
+        this.relays = relays;
         this.signedRound = signedRound;
         this.statusTurn = context.random().nextInt(roster.size());
     }
@@ -117,6 +119,10 @@ final class Gossip {
             if (Slot.creatorOf(want.packedSlot()) >= roster.size()) {
                 continue;
             }
+            if (want.kind() == Want.Kind.AFTER) {
+                relays.lease(Slot.creatorOf(want.packedSlot()), peer);
+                continue;
+            }
             boolean isExact = want.kind() == Want.Kind.EXACTLY;
             Event event = isExact ? graph.find(want.ref()) : graph.first(want.packedSlot());
             if (event != null && (isExact || !event.hash().equals(want.hash())) && !send(peer, event, isExact)) {
@@ -125,10 +131,22 @@ final class Gossip {
         }
     }
 
-    private boolean send(int peer, Event event, boolean isWhole) {
-        Allowance served = context.peers().get(peer).servedBytes;
+    /** It counts as pulled, so asking for relays wins a liar nothing. Half of the allowance is kept for true pulls. */
+    void relay(Event event) {
+        for (int peer : relays.listenersOf(event.creator())) {
+            if (context.peers().isConnected(peer) && servableBytes(peer) > SERVED_AT_ONCE_BYTES / 2.0) {
+                send(peer, event, false);
+            }
+        }
+    }
+
+    private double servableBytes(int peer) {
         double perSecond = SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
-        if (served.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES) <= 0) {
+        return context.peers().get(peer).servedBytes.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES);
+    }
+
+    private boolean send(int peer, Event event, boolean isWhole) {
+        if (servableBytes(peer) <= 0) {
             return false;
         }
         long bytes = EVENT_OVERHEAD_BYTES
@@ -138,7 +156,7 @@ final class Gossip {
         if (event.round() < chain.certifiedRound() - 1 && !uplink.spare(bytes)) {
             return false;
         }
-        served.spend(bytes);
+        context.peers().get(peer).servedBytes.spend(bytes);
         context.effects().send(peer, isWhole ? Sketch.whole(event) : Sketch.bare(event));
         context.tally().add(Mark.EVENTS_SERVED);
         return true;

@@ -36,6 +36,8 @@ final class Intake {
 
     /** What the rest of the replica does with the intake's findings. */
     interface Listener {
+        void arrived(int bringer, EventRef event);
+
         void admitted(Event event, boolean isLogged);
 
         void caughtForking(ForkProof proof);
@@ -122,6 +124,7 @@ final class Intake {
                 budgets.sponsor(sponsor, sketch);
                 context.tally().add(Mark.EVENTS_SPONSORED);
             }
+            listener.arrived(bringer.id, ref);
             take(new Orphan(sketch, bringer.id, sponsor, context.nowMillis()));
         }
     }

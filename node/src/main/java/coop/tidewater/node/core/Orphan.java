@@ -8,7 +8,7 @@ final class Orphan {
     /** The {@link #bringer} of an event from this node's own log. */
     static final int FROM_LOG = -1;
 
-    private static final int BYTES_PER_PARENT = 50;
+    static final int BYTES_PER_PARENT = 50;
     private static final int BYTES_PER_ORPHAN = 500;
 
     final Sketch sketch;

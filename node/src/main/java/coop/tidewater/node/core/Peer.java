@@ -30,6 +30,8 @@ final class Peer {
     /** The certified height that it claims, or -1 if it has not said since it connected. */
     long height = -1;
 
+    /** The epoch of its last status. */
+    long epoch;
     /** Until then it is passed over, having failed to deliver. */
     long shunnedUntilMillis;
 

@@ -102,6 +102,11 @@ final class Peers {
         return heights.length > roster.tolerated() ? heights[heights.length - 1 - roster.tolerated()] : -1;
     }
 
+    /** Whether more peers than can be lying have left this node's epoch, whose events they then no longer serve. */
+    boolean haveMovedOn() {
+        return seated.stream().filter(peer -> peer.epoch > roster.epoch()).count() > roster.tolerated();
+    }
+
     /** Whether those that have spoken are, with this node, a supermajority. */
     boolean haveEnoughClaimedAHeight() {
         return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();

@@ -45,6 +45,7 @@ public final class Replica {
     private final Pieces pieces;
     private final Supply supply;
     private final Outbox outbox;
+    private final EarlySketches earlySketches = new EarlySketches();
 
     /** Events from the log that belong to epochs which the ledger has not reached again yet. */
     private final List<Event> logged;
@@ -104,6 +105,10 @@ public final class Replica {
                 pieces.yieldTo(SKETCH_OVERHEAD_BYTES
                         + sketch.parentCount()
                         + sketch.payload().sizeBytes());
+                if (sketch.epoch() == epoch.roster().epoch() + 1
+                        && epoch.roster().creatorOf(peer) >= 0) {
+                    earlySketches.keep(peer, sketch, epoch.roster().size());
+                }
                 epoch.receive(peer, sketch);
             }
             case Message.Warning warning -> epoch.receive(peer, warning);
@@ -140,6 +145,7 @@ public final class Replica {
         }
         context.effects().send(peer, new Message.Echo(status.sentMillis()));
         context.peers().claims(peer, status.certifiedHeight(), chain.certified().height());
+        context.peers().get(peer).epoch = status.epoch();
         epoch.receive(peer, status);
         if (chain.backlogMillis() > MAX_BACKLOG_MILLIS) {
             chain.resendShares(peer);
@@ -231,6 +237,7 @@ public final class Replica {
         BlockHeader last = chain.certified();
         boolean sawItEnd = last.endsEpoch() && last.epoch() == epoch.roster().epoch();
         epoch = begin(chain.roster(), sawItEnd && epoch.wasAuthoringBy(last.round()));
+        earlySketches.handOver(epoch::receive);
         context.peers().seated().forEach(peer -> epoch.greet(peer.id));
     }
 

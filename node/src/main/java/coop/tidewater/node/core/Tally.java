@@ -12,6 +12,7 @@ public final class Tally {
         EVENTS_PULLED,
         EVENTS_PULLED_WHOLE,
         EVENTS_SERVED,
+        RELAYS_ASKED,
         EVENTS_STALE,
         EVENTS_PRUNED,
         COIN_FLIPS,

@@ -14,7 +14,13 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
         /** The event with this hash, whole. */
         EXACTLY,
         /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
-        OTHER_THAN
+        OTHER_THAN,
+        /** The next events of this slot's creator, bare, as they come, for a short while. See {@link Relays}. */
+        AFTER;
+
+        private boolean hasHash() {
+            return this == EXACTLY || this == OTHER_THAN;
+        }
     }
 
     public static Want any(long packedSlot) {
@@ -27,6 +33,10 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
 
     static Want otherThan(EventRef ref) {
         return new Want(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
+    }
+
+    static Want after(EventRef ref) {
+        return new Want(Kind.AFTER, ref.packedSlot(), Hash.ZERO);
     }
 
     boolean isMetBy(EventRef event) {
@@ -43,13 +53,13 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
     }
 
     static Want decode(Decoder in) {
-        Kind kind = Kind.values()[in.varint(Kind.OTHER_THAN.ordinal())];
-        return new Want(kind, Slot.decode(in).packed(), kind == Kind.ANY ? Hash.ZERO : Hash.decode(in));
+        Kind kind = Kind.values()[in.varint(Kind.AFTER.ordinal())];
+        return new Want(kind, Slot.decode(in).packed(), kind.hasHash() ? Hash.decode(in) : Hash.ZERO);
     }
 
     void encode(Encoder out) {
         Slot.unpack(packedSlot).encode(out.varint(kind.ordinal()));
-        if (kind != Kind.ANY) {
+        if (kind.hasHash()) {
             hash.encode(out);
         }
     }
