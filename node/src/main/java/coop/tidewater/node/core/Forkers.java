@@ -30,7 +30,7 @@ final class Forkers {
 
     private record Telling(long millis, long round) {}
 
-    private record Case(ForkProof proof, Map<Integer, Telling> told) {}
+    private record Case(ForkProof proof, long round, Map<Integer, Telling> told) {}
 
     private record Accusation(ForkProof proof, long dueMillis) {}
 
@@ -56,7 +56,7 @@ final class Forkers {
         long now = context.nowMillis();
         long turn = Math.floorMod(roster.creatorOf(context.self()) - proof.creator() - 1, roster.size());
         tips.caughtForking(proof.creator(), now);
-        cases.put(proof.creator(), new Case(proof, new HashMap<>()));
+        cases.put(proof.creator(), new Case(proof, graph.highestRound(), new HashMap<>()));
         accusations.add(new Accusation(proof, now + turn * ACCUSATION_TURN_MILLIS));
         context.tally().add(Tally.Mark.FORKERS_FOUND);
     }
@@ -68,11 +68,15 @@ final class Forkers {
         }
         long now = context.nowMillis();
         var unheeded = new ArrayList<Case>();
+        boolean namesALongBranch = false;
         for (EventRef parent : event.parents()) {
             Case named = tips.isForker(parent.creator()) ? cases.get(parent.creator()) : null;
             if (named == null || now - tips.caughtMillis(parent.creator()) < DISCOVERY_MILLIS) {
                 continue;
             }
+            // Its branch may have come free to this node, but others would have to pull it, an event for each round
+            // trip.
+            namesALongBranch |= parent.round() >= named.round() + HEEDING_ROUNDS;
             Telling telling = named.told().get(event.creator());
             if (telling == null) {
                 unheeded.add(named);
@@ -81,6 +85,9 @@ final class Forkers {
                 tips.shun(event.creator(), now, Tips.MAX_SHUN_MILLIS);
                 context.tally().add(Tally.Mark.ACCOMPLICES_SHUNNED);
             }
+        }
+        if (namesALongBranch) {
+            tips.shun(event.creator(), now, HEEDING_MILLIS);
         }
         if (!unheeded.isEmpty()) {
             tell(event.creator(), unheeded.get(context.random().nextInt(unheeded.size())));
