@@ -31,7 +31,8 @@ import java.util.function.BiConsumer;
  * receipt, a proof that there can be none, or "outcome unknown".
  */
 final class Desk {
-    static final Problem BUSY = new Problem(Code.OVERLOADED, "it cannot have more actions ordered just now");
+    static final Problem BUSY =
+            new Problem(Code.OVERLOADED, "it has too much to order, or too few of its peers take part");
     static final Problem FULL = new Problem(Code.OVERLOADED, "too many actions wait here for their receipts");
 
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */

@@ -125,7 +125,7 @@ final class Repair {
     /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
     void heardOf(long packedSlot, int holder) {
         if (hasRoomFor(holder)) {
-            open(Want.any(packedSlot), holder, 4 * delayMillis).holders.set(holder);
+            open(Want.any(packedSlot), holder, 4L * delayMillis).holders.set(holder);
         }
     }
 
