@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -47,15 +48,19 @@ class HostileNetworkTest {
 
     private static Map<Seen, Long> sweep(int fromSeed, int toSeed, IntUnaryOperator size, int steps, boolean asksTwin) {
         var seen = new EnumMap<Seen, Long>(Seen.class);
-        for (int seed = fromSeed; seed < toSeed; seed++) {
-            try {
-                Network network = new Network(seed, size.applyAsInt(seed), asksTwin).run(steps);
-                network.seen.forEach((what, times) -> seen.merge(what, times, Long::sum));
-            } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
-            }
-        }
+        IntStream.range(fromSeed, toSeed)
+                .parallel()
+                .mapToObj(seed -> run(seed, size.applyAsInt(seed), steps, asksTwin))
+                .forEachOrdered(once -> once.forEach((what, times) -> seen.merge(what, times, Long::sum)));
         System.out.printf("seeds %d to %d: %s%n", fromSeed, toSeed - 1, seen);
         return seen;
+    }
+
+    private static Map<Seen, Long> run(int seed, int size, int steps, boolean asksTwin) {
+        try {
+            return new Network(seed, size, asksTwin).run(steps).seen;
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+        }
     }
 }

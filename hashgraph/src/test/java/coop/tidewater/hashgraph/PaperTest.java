@@ -39,6 +39,7 @@ class PaperTest {
 
     private static void sweep(int fromSeed, int toSeed) {
         List<Comparison> runs = IntStream.range(fromSeed, toSeed)
+                .parallel()
                 .mapToObj(seed -> compare(seed, 2 + seed % 9))
                 .toList();
         int rounds = runs.stream().mapToInt(Comparison::rounds).sum();
