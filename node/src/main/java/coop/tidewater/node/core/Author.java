@@ -162,12 +162,13 @@ final class Author {
 
     private boolean othersAreEnough() {
         long lately = highestRound - 2;
-        return tips.countFrom(lately) - (round() >= lately ? 1 : 0) >= roster.supermajority();
+        return tips.countFrom(lately, context.nowMillis()) - (round() >= lately ? 1 : 0) >= roster.supermajority();
     }
 
     private boolean isRoundStuck(long ageMillis) {
         return ageMillis > 2 * NEEDED_AFTER_MILLIS
-                || (ageMillis > NEEDED_AFTER_MILLIS && tips.countFrom(highestRound) < roster.supermajority());
+                || (ageMillis > NEEDED_AFTER_MILLIS
+                        && tips.countFrom(highestRound, context.nowMillis()) < roster.supermajority());
     }
 
     private void createIfOfUse(boolean isDue, boolean isCurrent) {
@@ -189,8 +190,8 @@ final class Author {
         if (isSound && isValid && isOfUse && (isDue || isStep) && mayBegin && gate.admits(draft.round())) {
             endorsed = draft.endorsed();
             if (advances) {
-                hasNoneToSpare =
-                        tips.countFrom(draft.round() - 2) <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
+                hasNoneToSpare = tips.countFrom(draft.round() - 2, context.nowMillis())
+                        <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
                 witnessMillis = context.nowMillis();
             }
             boolean mayCarry =

@@ -29,6 +29,7 @@ final class Intake {
 
     private static final int SWEEP_MILLIS = 1_000;
     private static final int RECONSIDER_MILLIS = 50;
+    private static final int DIVIDED_MILLIS = 500;
     private static final int FORKERS_GRACE_MILLIS = 3_000;
 
     /** Events further than this above everything held are dropped unread. Blocks or pulls will bring the node closer. */
@@ -57,6 +58,7 @@ final class Intake {
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
     private long sweptMillis;
+    private long dividedUntilMillis;
     private boolean lackedSponsor;
     private boolean hasNewForker;
     private long reconsideredMillis;
@@ -256,16 +258,29 @@ final class Intake {
         if (orphan.gaps > 0) {
             // It will probably not match. Finding that out only once its parents are in would take a round trip for
             // each layer.
-            if (whole == null && namesAForker(sketch)) {
+            if (whole == null && context.nowMillis() < dividedUntilMillis && namesAForker(sketch)) {
                 await(Want.exactly(sketch.ref()), orphan);
             }
             return null;
         }
         Event event = whole != null ? whole : isNamed ? sketch.complete(parents) : null;
         if (event == null) {
+            mismatched(sketch.ref().creator());
             await(Want.exactly(sketch.ref()), orphan);
         }
         return event;
+    }
+
+    /**
+     * A fork divides the network only if its branches were shown to different nodes. If all hold the same one, bare sketches
+     * go on matching, and to pull them whole would cost every node a second copy of every event, for each forker that is caught.
+     */
+    private void mismatched(int creator) {
+        long now = context.nowMillis();
+        if (tips.mayName(creator, now)) {
+            hasNewForker |= now >= dividedUntilMillis;
+            dividedUntilMillis = now + DIVIDED_MILLIS;
+        }
     }
 
     private boolean namesAForker(Sketch sketch) {

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Repair {
     private static final int RETRY_SLACK_MILLIS = 60;
+    /**
+     * A whole event holds a hash for each parent, so among many nodes answers queue. Asking again too soon would lengthen
+     * the queue, and so on.
+     */
+    private static final double WHOLE_SLACK_MILLIS_PER_SEAT = 1.2;
+
     private static final int MAX_RETRY_MILLIS = 2_000;
     private static final int MAX_FANOUT = 8;
     private static final int CANDIDATES = 8;
@@ -90,6 +96,7 @@ final class Repair {
     private final long epoch;
     private final int tolerated;
     private final int delayMillis;
+    private final long wholeSlackMillis;
     private final double pullsPerSecond;
     private final int pullsAtOnce;
     private final int maxGapsPerPeer;
@@ -106,6 +113,7 @@ final class Repair {
         this.epoch = roster.epoch();
         this.tolerated = roster.tolerated();
         this.delayMillis = pace.pullDelayMillis();
+        this.wholeSlackMillis = Math.max(RETRY_SLACK_MILLIS, (long) (WHOLE_SLACK_MILLIS_PER_SEAT * roster.size()));
         this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
         this.maxGapsPerPeer = ALL_PEERS_GAPS / roster.size();
         this.pullsAtOnce = (int) pullsPerSecond + 1;
@@ -281,9 +289,10 @@ final class Repair {
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
         }
         gap.pulls++;
+        long slackMillis = want.kind() == Want.Kind.EXACTLY ? wholeSlackMillis : RETRY_SLACK_MILLIS;
         return isProbe
                 ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
-                : Math.min(MAX_RETRY_MILLIS, roundTripMillis + (long) RETRY_SLACK_MILLIS * gap.pulls);
+                : Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
     }
 
     /** A liar may have brought the child. Whoever honestly brought any descendant holds the event as well. */

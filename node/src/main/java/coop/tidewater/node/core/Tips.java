@@ -46,10 +46,10 @@ final class Tips {
         return tip == null ? -1 : tip.ref().packedSlot();
     }
 
-    /** How many creators have reached this round. */
-    long countFrom(long round) {
+    /** How many creators have reached this round, of those that may be named: the rest do not help it. */
+    long countFrom(long round, long nowMillis) {
         return Arrays.stream(newest)
-                .filter(tip -> tip != null && tip.round() >= round)
+                .filter(tip -> tip != null && tip.round() >= round && mayName(tip.creator(), nowMillis))
                 .count();
     }
 

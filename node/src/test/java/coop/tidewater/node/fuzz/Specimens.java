@@ -98,7 +98,12 @@ final class Specimens {
                         Sketch.bare(event),
                         Sketch.whole(event),
                         Vouch.of(0, events().stream().map(Event::ref).toList()),
-                        new Message.Pull(0, List.of(Want.any(5), Want.exactly(event.ref()))),
+                        new Message.Pull(
+                                0,
+                                List.of(
+                                        Want.any(5),
+                                        Want.exactly(event.ref()),
+                                        new Want(Want.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
                                 0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), 1),
                         new Message.Echo(1),
