@@ -269,7 +269,8 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        boolean needsMoreHolders = (gap.pulls >= 2 || gap.wasThrottled) && gap.holders.cardinality() <= tolerated;
+        boolean hasAskedInVain = gap.pulls >= Math.clamp(gap.holders.cardinality(), 1, 2);
+        boolean needsMoreHolders = (hasAskedInVain || gap.wasThrottled) && gap.holders.cardinality() <= tolerated;
         BitSet holders = needsMoreHolders ? holdersOfDescendants(gap) : gap.holders;
         boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
@@ -289,7 +290,7 @@ final class Repair {
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
         }
         gap.pulls++;
-        long slackMillis = want.kind() == Want.Kind.EXACTLY ? wholeSlackMillis : RETRY_SLACK_MILLIS;
+        long slackMillis = copy != null ? wholeSlackMillis : RETRY_SLACK_MILLIS;
         return isProbe
                 ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
                 : Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
