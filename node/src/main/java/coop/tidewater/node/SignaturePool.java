@@ -9,10 +9,14 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -23,12 +27,34 @@ import java.util.function.Consumer;
  * depends on the bytes alone, and whatever has not been checked by the time it is applied is checked then.
  */
 final class SignaturePool {
-    private record Check(long epoch, FutureTask<CheckedEvent> task) {}
+    /** One event's verdicts. Once the event is trusted, what is left of its signatures is passed over. */
+    private final class Check {
+        final long epoch;
+        final FutureTask<CheckedEvent> task;
+        volatile boolean isTrusted;
+
+        Check(Event event, Roster roster, Runnable ifGood) {
+            epoch = event.epoch();
+            task = new FutureTask<>(() -> {
+                CheckedEvent checked =
+                        CheckedEvent.of(event, network, roster, action -> isTrusted || action.verifies(network));
+                // A node vouches only for what it has checked itself, or liars' words would count twice.
+                if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
+                    ifGood.run();
+                }
+                return checked;
+            });
+        }
+    }
 
     private final Hash network;
     private final Executor threads;
     /** Only events that the graph holds, so the graph's limits are this map's. */
     private final Map<EventRef, Check> checks = new ConcurrentHashMap<>();
+
+    private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
+    /** A busy node checks the newest events, whose vouches can still be in time. Others vouch for the rest meanwhile. */
+    private final Queue<Runnable> newestFirst = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
     SignaturePool(Hash network, Executor threads) {
         this.network = network;
@@ -36,24 +62,23 @@ final class SignaturePool {
     }
 
     void check(Event event, Roster roster, Runnable ifGood) {
-        begin(event, () -> {
-            CheckedEvent checked = CheckedEvent.of(event, network, roster);
-            if (checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
-                ifGood.run();
-            }
-            return checked;
-        });
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, ifGood));
+        offer(newestFirst, check.task);
     }
 
     /** Only reads the actions. */
     void trust(Event event, Roster roster) {
-        begin(event, () -> CheckedEvent.of(event, network, roster, _ -> true));
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, () -> {}));
+        check.isTrusted = true;
+        offer(urgent, check.task);
     }
 
-    private void begin(Event event, Callable<CheckedEvent> work) {
-        var task = new FutureTask<>(work);
-        checks.put(event.ref(), new Check(event.epoch(), task));
-        threads.execute(task);
+    private void offer(Queue<Runnable> queue, Runnable work) {
+        queue.add(work);
+        threads.execute(() -> {
+            Runnable next = urgent.poll();
+            Optional.ofNullable(next != null ? next : newestFirst.poll()).ifPresent(Runnable::run);
+        });
     }
 
     /** Waits for the events' verdicts, and lends a hand with those that no thread has begun. */
@@ -66,7 +91,7 @@ final class SignaturePool {
         for (Event event : events.reversed()) {
             Check check = checks.get(event.ref());
             if (check != null) {
-                check.task().run();
+                check.task.run();
             }
         }
         return events.stream().map(event -> take(event, roster)).toList();
@@ -78,8 +103,8 @@ final class SignaturePool {
             return CheckedEvent.of(event, network, roster);
         }
         try {
-            check.task().run();
-            return check.task().get();
+            check.task.run();
+            return check.task.get();
         } catch (InterruptedException | ExecutionException e) {
             throw new IllegalStateException("the signatures in " + event + " could not be checked", e);
         }
@@ -88,17 +113,19 @@ final class SignaturePool {
     /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
     void forgetBelow(long epoch, long round) {
         checks.forEach((ref, check) -> {
-            if (check.epoch() < epoch || (check.epoch() == epoch && ref.round() < round)) {
+            if (check.epoch < epoch || (check.epoch == epoch && ref.round() < round)) {
                 checks.remove(ref);
-                check.task().cancel(false);
+                check.task.cancel(false);
             }
         });
     }
 
     /** Finds the items that are well-signed actions. */
     void screen(List<Item> items, Consumer<List<Item>> wellSigned) {
-        threads.execute(() ->
-                wellSigned.accept(items.stream().filter(this::isWellSigned).toList()));
+        offer(
+                urgent,
+                () -> wellSigned.accept(
+                        items.stream().filter(this::isWellSigned).toList()));
     }
 
     private boolean isWellSigned(Item item) {

@@ -33,13 +33,22 @@ final class Threads implements AutoCloseable {
 
     /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
     Executor pool(String name, int count) {
+        return pool(name, count, Thread.NORM_PRIORITY);
+    }
+
+    /** Linux heeds the priority only under {@code -XX:ThreadPriorityPolicy=1}. */
+    Executor pool(String name, int count, int priority) {
         var pool = new ThreadPoolExecutor(
                 count,
                 count,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                Thread.ofPlatform()
+                        .name(name + "-", 0)
+                        .daemon()
+                        .priority(priority)
+                        .factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
         pools.add(pool);
         return pool;

@@ -68,6 +68,8 @@ final class Chain {
 
     private BlockHeader certified;
     private Roster roster;
+    private final List<Message.Share> heldShares = new ArrayList<>();
+    private long heldSinceMillis;
     private double usualActions;
     private double usualMillis = 1;
     private long certifiedMillis;
@@ -245,9 +247,20 @@ final class Chain {
         }
     }
 
+    /** Called as an own event goes out, so that they can share its packets. */
+    void sendShares() {
+        heldShares.forEach(share -> context.effects().broadcast(context.peers().seatedIds(), share));
+        heldShares.clear();
+    }
+
     void tick() {
         applyDeferred();
         signApplied();
+        if (!heldShares.isEmpty()
+                && context.nowMillis() - heldSinceMillis
+                        >= context.settings().pace().apply(roster.size()).shareDelayMillis(roster.size())) {
+            sendShares();
+        }
         if (backlogMillis() > PARDON_MILLIS && context.nowMillis() - pardonedMillis > PARDON_MILLIS) {
             pardonedMillis = context.nowMillis();
             shares.pardon();
@@ -271,7 +284,8 @@ final class Chain {
                 block.ownShare = context.notary().signBlock(applied.hash());
                 var share = new Message.Share(applied.header().height(), certified.height(), block.ownShare);
                 shares.add(share.height(), context.self(), share.signature());
-                context.effects().broadcast(context.peers().seatedIds(), share);
+                heldSinceMillis = heldShares.isEmpty() ? context.nowMillis() : heldSinceMillis;
+                heldShares.add(share);
             }
         }
     }

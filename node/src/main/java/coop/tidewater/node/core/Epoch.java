@@ -182,6 +182,7 @@ final class Epoch implements Intake.Listener {
 
     private void publish(Event own) {
         gossip.push(own, vouching.takeVouch());
+        chain.sendShares();
         vouching.justMade(own);
         intake.recover(own);
         unorderedOwn.removeIf(ref -> ref.round() < graph.decidedRound() - 2 * LATE_ROUNDS);

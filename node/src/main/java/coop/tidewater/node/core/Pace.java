@@ -45,6 +45,11 @@ public record Pace(
                 sharesChecking);
     }
 
+    /** A node that was slowed to save processor time also lets its shares wait for its next event: a third fewer packets. */
+    int shareDelayMillis(int rosterSize) {
+        return eventMillis > usualEventMillis(rosterSize) ? eventMillis : 0;
+    }
+
     public static Pace standard(int rosterSize) {
         return of(rosterSize, usualEventMillis(rosterSize), TARGET_UPLINK_BYTES_PER_SECOND, true);
     }

@@ -189,8 +189,12 @@ final class Vouching {
                 continue;
             }
 
-            if (!closed.isChecked() && closed.vouchers().cardinality() > roster.tolerated()) {
-                context.tally().add(Mark.ITEMS_TRUSTED, event.payload().count());
+            if (closed.vouchers().cardinality() > roster.tolerated()) {
+                // Also if this node is on duty: a busy one may not have got to the event yet.
+                context.tally()
+                        .add(
+                                Mark.ITEMS_TRUSTED,
+                                closed.isChecked() ? 0 : event.payload().count());
                 context.effects().trust(event, roster);
             } else if (!closed.isChecked()) {
                 context.tally().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
