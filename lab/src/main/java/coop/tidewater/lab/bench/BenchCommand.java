@@ -72,6 +72,7 @@ public final class BenchCommand implements Callable<Integer> {
         output.requireWritable();
         int processes = realNodes == null ? plan.nodes() : realNodes;
         Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
+        var crowding = new Crowding(processes, Runtime.getRuntime().availableProcessors());
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
         try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
@@ -80,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
                             plan.workload().members(),
                             plan.workload().spaces(),
                             plan.workload().stateGigabytes()));
-            Genesis genesis = network.found(nodeOptions, cores, this::crashed);
+            Genesis genesis = network.found(nodeOptions, cores, crowding, this::crashed);
             try {
                 output.progress("starting " + plan.nodes() + " nodes");
                 network.start();
@@ -97,7 +98,9 @@ public final class BenchCommand implements Callable<Integer> {
                 options.put("blocks_that_the_real_node_fetched", played.blocksServed());
             });
             options.put("node_heap_mb", nodeOptions.heapMegabytes(plan, processes));
-            options.put("node_settings", nodeOptions.settings());
+            options.put("node_settings", nodeOptions.settings(crowding));
+            options.put("node_jvm", crowding.describeJvm());
+            options.put("node_java_options", nodeOptions.javaOptions());
             options.put(
                     "machine_cores",
                     Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));

@@ -49,7 +49,8 @@ final class LocalNetwork implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 
-    Genesis found(NodeOptions options, Cores cores, Consumer<String> onCrash) throws IOException, InterruptedException {
+    Genesis found(NodeOptions options, Cores cores, Crowding crowding, Consumer<String> onCrash)
+            throws IOException, InterruptedException {
         // First, because it may turn out to be impossible here.
         boolean losesPower =
                 plan.workload().faults().stream().anyMatch(fault -> fault.effect() instanceof Fault.PowerLoss);
@@ -63,14 +64,15 @@ final class LocalNetwork implements AutoCloseable {
         for (int node = 0; node < plan.nodes(); node++) {
             Address api = ports.get(plan.nodes() + node);
             Map<String, String> settings = detours(node, peerAddresses);
-            settings.putAll(options.settings());
+            settings.putAll(options.settings(crowding));
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             if (node >= realNodes) {
                 toPlay.add(NodeConfig.read(home.configFile()));
                 continue;
             }
             List<String> command = new ArrayList<>(cores.prefix(node));
-            command.addAll(options.command(home, options.heapMegabytes(plan, realNodes), cores.perNode()));
+            command.addAll(options.command(
+                    home, options.heapMegabytes(plan, realNodes), cores.perNode(), crowding.javaOptions(home.path())));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
             if (shim != null && suffers(node, Fault.PowerLoss.class)) {
                 nodes.getLast().noteSyncs(shim);

@@ -32,6 +32,17 @@ final class NodeOptions {
         return settings;
     }
 
+    /** What the user asked for comes before what crowding calls for. */
+    Map<String, String> settings(Crowding crowding) {
+        Map<String, String> all = new TreeMap<>(crowding.settings());
+        all.putAll(settings);
+        return all;
+    }
+
+    List<String> javaOptions() {
+        return javaOptions;
+    }
+
     int heapMegabytes(Plan plan, int nodesOnThisMachine) {
         if (heapMegabytes > 0) {
             return heapMegabytes;
@@ -44,7 +55,12 @@ final class NodeOptions {
     }
 
     List<String> command(NodeFolder folder, int heap, int cores) {
+        return command(folder, heap, cores, List.of());
+    }
+
+    List<String> command(NodeFolder folder, int heap, int cores, List<String> runnersOptions) {
         List<String> command = new ArrayList<>(folder.command(heap, cores));
+        command.addAll(command.indexOf("-cp"), runnersOptions);
         command.addAll(command.indexOf("-cp"), javaOptions);
         return command;
     }
