@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
@@ -30,6 +31,17 @@ class AttacksTest {
 
     private long newestHeight;
     private long returnerLagBlocks;
+
+    @Test
+    void aWithholdersEventsAreRelayedAndNotPulledOneByOne() {
+        Result result = new Script(7)
+                .during(3, 9, Trouble.Lie.of(new Fault.Withhold(), List.of(0, 1)))
+                .run(9);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.EVENTS_SERVED))
+                .isGreaterThan(2 * result.counts().of(Tally.Mark.EVENTS_PULLED));
+    }
 
     /** Both signatures are valid and the hash is the same, so it is no fork, and each node keeps the one it saw first. */
     @Test

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,10 @@ final class Intake {
 
     private static final int SWEEP_MILLIS = 1_000;
     private static final int RECONSIDER_MILLIS = 50;
-    private static final int DIVIDED_MILLIS = 500;
+    private static final int DIVIDED_MILLIS = 1_000;
+    /** How long a bare sketch may wait for a forker's event to come by itself. */
+    private static final int HOPE_MILLIS = 400;
+
     private static final int FORKERS_GRACE_MILLIS = 3_000;
 
     /** Events further than this above everything held are dropped unread. Blocks or pulls will bring the node closer. */
@@ -57,10 +61,13 @@ final class Intake {
     /** Names of events just below the floor, by slot, kept while catching up: bare sketches above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
+    /** Those whose bare sketches have failed to match since the last sweep. */
+    private final BitSet mismatchedCreators = new BitSet();
+
     private long sweptMillis;
     private long dividedUntilMillis;
     private boolean lackedSponsor;
-    private boolean hasNewForker;
+    private long reconsiderMillis = Long.MAX_VALUE;
     private long reconsideredMillis;
 
     Intake(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Listener listener) {
@@ -276,10 +283,11 @@ final class Intake {
      * go on matching, and to pull them whole would cost every node a second copy of every event, for each forker that is caught.
      */
     private void mismatched(int creator) {
-        long now = context.nowMillis();
-        if (tips.mayName(creator, now)) {
-            hasNewForker |= now >= dividedUntilMillis;
-            dividedUntilMillis = now + DIVIDED_MILLIS;
+        mismatchedCreators.set(creator);
+        if (mismatchedCreators.cardinality() > roster.tolerated()) {
+            mismatchedCreators.clear();
+            dividedUntilMillis = context.nowMillis() + DIVIDED_MILLIS;
+            reconsiderWithin(0);
         }
     }
 
@@ -292,7 +300,7 @@ final class Intake {
 
     /** Orphans that began to wait before a fork was known have asked for too little. */
     private void reconsider() {
-        hasNewForker = false;
+        reconsiderMillis = Long.MAX_VALUE;
         reconsideredMillis = context.nowMillis();
         for (Orphan old : orphans.where(orphan ->
                 namesAForker(orphan.sketch) || tips.isForker(orphan.sketch.ref().creator()))) {
@@ -304,7 +312,11 @@ final class Intake {
 
     private void caught(ForkProof proof) {
         listener.caughtForking(proof);
-        hasNewForker = true;
+        reconsiderWithin(0);
+    }
+
+    private void reconsiderWithin(long millis) {
+        reconsiderMillis = Math.min(reconsiderMillis, context.nowMillis() + millis);
     }
 
     /** Only a whole sketch tells a parent's hash. A bare one that needs it has to be pulled whole first. */
@@ -314,7 +326,18 @@ final class Intake {
         if (graph.first(slot) == null && !tips.isForker(Slot.creatorOf(slot))) {
             return Want.any(slot);
         }
+        if (graph.first(slot) == null && whole == null && isProbablyOnItsWay(slot)) {
+            // Nothing sponsors a forker's event that is wanted by its slot alone, so this wait must not be the last.
+            reconsiderWithin(HOPE_MILLIS);
+            return Want.any(slot);
+        }
         return Want.exactly(whole == null ? child.sketch.ref() : whole.parents().get(parent));
+    }
+
+    private boolean isProbablyOnItsWay(long forkersSlot) {
+        long now = context.nowMillis();
+        return now >= dividedUntilMillis
+                && now - tips.caughtMillis(Slot.creatorOf(forkersSlot)) < FORKERS_GRACE_MILLIS / 2;
     }
 
     private boolean await(Want want, Orphan orphan) {
@@ -402,12 +425,18 @@ final class Intake {
         orphans.responsor(roots);
     }
 
+    /** A forker's event is of use only as an ancestor, so there is no point in keeping one that nothing waits for. */
+    private int maxWaitMillis(Orphan orphan) {
+        return tips.isForker(orphan.sketch.ref().creator()) ? FORKERS_GRACE_MILLIS : MAX_WAIT_MILLIS;
+    }
+
     long tick(long pullFromRound) {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
+            mismatchedCreators.clear();
             orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG
-                            && now - orphan.arrivedMillis > MAX_WAIT_MILLIS
+                            && now - orphan.arrivedMillis > maxWaitMillis(orphan)
                             && repair.dependentsOf(orphan.sketch.ref())
                                     .findAny()
                                     .isEmpty())
@@ -416,7 +445,7 @@ final class Intake {
                 findRicherSponsors();
             }
         }
-        if (hasNewForker && now - reconsideredMillis >= RECONSIDER_MILLIS) {
+        if (now >= reconsiderMillis && now - reconsideredMillis >= RECONSIDER_MILLIS) {
             reconsider();
         }
         return repair.tick(pullFromRound);

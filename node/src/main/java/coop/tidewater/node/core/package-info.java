@@ -10,7 +10,7 @@
  * Actions going in     Outbox, Cargo, Sightings, Uplink
  * One roster's graph   Epoch, Tips
  *   own events         Gate, Author, Gossip
- *   peers' events      Intake, Orphans, Orphan, Repair
+ *   peers' events      Intake, Orphans, Orphan, Repair, Relays, EarlySketches
  *   their signatures   Vouching
  *   liars              Budgets, Forkers
  * Blocks               Chain, Shares, Durability
