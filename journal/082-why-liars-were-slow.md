@@ -30,6 +30,6 @@ and from 1,153 to 981 ms on seeds 2 and 3, each with some but not all of these c
   the bomb most elections take an extra round.
 - A liar that names a front, and no forker, is still named. The branch behind it stalled 300 nodes for 2 s. Answering a pull
   with the seven events before it on the branch gave 303,248 receipts by second 18 in place of 242,362, in one run
-  (`--nodes 300 --peak-seconds 12`) that was stopped there. It was not tested further, and is not in the code.
+  (`--nodes 300 --peak-seconds 12`) that was stopped there. It is in the code (`Want.Kind.BRANCH`), on that evidence alone.
 - `hoard` at 61 nodes makes about one round a second, and was not run to its end. Leaving a creator unnamed for 3 s
   when it stops withholding did not help, and was dropped.

@@ -42,7 +42,7 @@ final class Stash {
         }
         var left = new ArrayList<Want>();
         for (Want want : pull.wants()) {
-            Event event = want.kind() == Want.Kind.EXACTLY
+            Event event = want.isExact()
                     ? events.get(new EventRef(want.packedSlot(), want.hash()))
                     : bySlot.get(want.packedSlot());
             if (event == null) {

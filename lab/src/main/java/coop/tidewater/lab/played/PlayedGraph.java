@@ -122,7 +122,7 @@ final class PlayedGraph {
     void serve(PlayedNode node, Want want) {
         Event event = Slot.creatorOf(want.packedSlot()) < roster.size() ? graph.first(want.packedSlot()) : null;
         if (event != null && want.kind() != Want.Kind.OTHER_THAN) {
-            node.send(want.kind() == Want.Kind.EXACTLY ? Sketch.whole(event) : Sketch.bare(event));
+            node.send(want.isExact() ? Sketch.whole(event) : Sketch.bare(event));
         }
     }
 

@@ -23,6 +23,7 @@ final class Gossip {
     private static final double SERVED_SHARE = 0.9;
 
     private static final int SERVED_AT_ONCE_BYTES = 1 << 20;
+    private static final int BRANCH_EVENTS = 7;
     private static final int EVENT_OVERHEAD_BYTES = 200;
 
     private final Context context;
@@ -123,9 +124,22 @@ final class Gossip {
                 relays.lease(Slot.creatorOf(want.packedSlot()), peer);
                 continue;
             }
-            boolean isExact = want.kind() == Want.Kind.EXACTLY;
+            boolean isExact = want.isExact();
             Event event = isExact ? graph.find(want.ref()) : graph.first(want.packedSlot());
             if (event != null && (isExact || !event.hash().equals(want.hash())) && !send(peer, event, isExact)) {
+                return;
+            }
+            if (event != null && want.kind() == Want.Kind.BRANCH) {
+                sendSelfAncestors(peer, event);
+            }
+        }
+    }
+
+    private void sendSelfAncestors(int peer, Event newest) {
+        Event event = newest;
+        for (int left = BRANCH_EVENTS; left > 0 && !event.parents().isEmpty(); left--) {
+            event = graph.find(event.parents().getFirst());
+            if (event == null || event.creator() != newest.creator() || !send(peer, event, true)) {
                 return;
             }
         }

@@ -2,6 +2,7 @@ package coop.tidewater.node.core;
 
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,13 +122,28 @@ final class Repair {
     }
 
     void need(Want want, Orphan dependent) {
-        Gap gap = open(want, dependent.bringer, want.kind() == Want.Kind.ANY ? delayMillis : 0);
+        boolean mayBeOnItsWay = want.kind() == Want.Kind.ANY || isSelfParent(want, dependent);
+        Gap gap = open(want, dependent.bringer, mayBeOnItsWay ? delayMillis : 0);
         gap.dependents.add(dependent);
         dependent.awaited.add(gap.want);
         dependent.gaps++;
         if (dependent.bringer != Orphan.FROM_LOG) {
             gap.holders.set(dependent.bringer);
         }
+    }
+
+    private static boolean isSelfParent(Want want, Orphan child) {
+        EventRef ref = child.sketch.ref();
+        return Slot.creatorOf(want.packedSlot()) == ref.creator() && want.packedSlot() != ref.packedSlot();
+    }
+
+    /** Two events of a branch have been pulled and its end is not in sight. The rest would take a round trip each. */
+    private boolean isDeepInABranch(Gap gap) {
+        return gap.dependents.stream()
+                .filter(child -> isSelfParent(gap.want, child))
+                .anyMatch(child -> dependentsOf(child.sketch.ref())
+                        .anyMatch(next -> next.sketch.ref().creator()
+                                == child.sketch.ref().creator()));
     }
 
     /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
@@ -283,9 +299,10 @@ final class Repair {
             return (isLongShot ? ORPHAN_PATIENCE_MILLIS : 0)
                     + context.random().nextLong(THROTTLED_MILLIS / 4, THROTTLED_MILLIS);
         }
+        boolean asksForBranch = want.kind() == Want.Kind.EXACTLY && copy == null && fanout == 1 && isDeepInABranch(gap);
         for (Peer peer : chosen) {
             peer.pulls.spend(1);
-            pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(want);
+            pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(asksForBranch ? want.withItsBranch() : want);
             roundTripMillis = Math.max(roundTripMillis, peer.roundTripMillis);
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
         }

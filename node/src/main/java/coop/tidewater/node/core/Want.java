@@ -16,10 +16,12 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
         /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
         OTHER_THAN,
         /** The next events of this slot's creator, bare, as they come, for a short while. See {@link Relays}. */
-        AFTER;
+        AFTER,
+        /** As {@link #EXACTLY}, and then the few events before it on its creator's branch, newest first. */
+        BRANCH;
 
         private boolean hasHash() {
-            return this == EXACTLY || this == OTHER_THAN;
+            return this == EXACTLY || this == OTHER_THAN || this == BRANCH;
         }
     }
 
@@ -33,6 +35,14 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
 
     static Want otherThan(EventRef ref) {
         return new Want(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
+    }
+
+    Want withItsBranch() {
+        return new Want(Kind.BRANCH, packedSlot, hash);
+    }
+
+    public boolean isExact() {
+        return kind == Kind.EXACTLY || kind == Kind.BRANCH;
     }
 
     static Want after(EventRef ref) {
@@ -53,7 +63,7 @@ public record Want(Kind kind, long packedSlot, Hash hash) {
     }
 
     static Want decode(Decoder in) {
-        Kind kind = Kind.values()[in.varint(Kind.AFTER.ordinal())];
+        Kind kind = Kind.values()[in.varint(Kind.BRANCH.ordinal())];
         return new Want(kind, Slot.decode(in).packed(), kind.hasHash() ? Hash.decode(in) : Hash.ZERO);
     }
 
