@@ -54,7 +54,7 @@ final class SignaturePool {
 
     private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
     /** A busy node checks the newest events, whose vouches can still be in time. Others vouch for the rest meanwhile. */
-    private final Queue<Runnable> newestFirst = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
+    private final Queue<FutureTask<?>> newestFirst = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
     SignaturePool(Hash network, Executor threads) {
         this.network = network;
@@ -73,7 +73,7 @@ final class SignaturePool {
         offer(urgent, check.task);
     }
 
-    private void offer(Queue<Runnable> queue, Runnable work) {
+    private <T extends Runnable> void offer(Queue<T> queue, T work) {
         queue.add(work);
         threads.execute(() -> {
             Runnable next = urgent.poll();
@@ -118,6 +118,8 @@ final class SignaturePool {
                 check.task.cancel(false);
             }
         });
+        // Threads that stay busy never reach the bottom of the stack, where a finished task would keep its actions.
+        newestFirst.removeIf(FutureTask::isDone);
     }
 
     /** Finds the items that are well-signed actions. */
@@ -138,5 +140,9 @@ final class SignaturePool {
 
     int eventsHeld() {
         return checks.size();
+    }
+
+    int checksQueued() {
+        return newestFirst.size();
     }
 }
