@@ -52,7 +52,7 @@ class ExecutionsTest {
     }
 
     @Test
-    void aNodeWhoseEventsAreWithheldIsPulledFromOthers() {
+    void aNodeWhoseEventsAreWithheldIsHeardThroughOthers() {
         var withholder = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
@@ -66,6 +66,10 @@ class ExecutionsTest {
                 .run(8);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.EVENTS_PULLED)).isGreaterThan(100);
+        // The first few are pulled, and the rest relayed. Both count as served.
+        assertThat(result.counts().of(Tally.Mark.EVENTS_PULLED)).isPositive();
+        assertThat(result.counts().of(Tally.Mark.RELAYS_ASKED)).isPositive();
+        assertThat(result.counts().of(Tally.Mark.EVENTS_SERVED)).isGreaterThan(100);
+        assertThat(result.waits().receipted()).isEqualTo(result.waits().offered());
     }
 }
