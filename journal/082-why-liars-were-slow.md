@@ -17,6 +17,7 @@ onsets together, so it is harsher than the workload.
 | `liars`, 100 nodes, 10 s | before | 3,833 / 9,167 | 3,569 / 9,215 |
 | the same | `187061c`: the first two | 1,391 / 4,511 | 1,217 / 4,435 |
 | `liars`, 100 nodes, 20 s | the first three | 988 / 3,437 | 925 / 2,713 |
+| `liars`, 300 nodes, 12 s | `0825305`: all four | 2,089 / 5,451 | p99 5,155 |
 
 `peak` at 100 nodes for 6 s has a median of 680 to 691 ms before and after. Its p99 went from 966 to 1,155 ms on seed 1,
 and from 1,153 to 981 ms on seeds 2 and 3, each with some but not all of these changes.
@@ -26,7 +27,7 @@ and from 1,153 to 981 ms on seeds 2 and 3, each with some but not all of these c
 - The fourth cause does not show at 100 nodes, where whole events are small. A smaller run is no test of this.
 - Waiting longer before *every* repeated pull by hash made the onset of forks slower, since a withholder is often the only
   known holder. Only the pull of a whole copy waits now, and others are asked after the one holder has failed.
-- **The target of 5 s at 300 nodes has not been shown.** The onset of forks stops the rounds for about 1.5 s, and under
+- **The target of 5 s at 300 nodes is missed,** by 0.45 s in one short run. The onset of forks stops the rounds for about 1.5 s, and under
   the bomb most elections take an extra round.
 - A liar that names a front, and no forker, is still named. The branch behind it stalled 300 nodes for 2 s. Answering a pull
   with the seven events before it on the branch gave 303,248 receipts by second 18 in place of 242,362, in one run
