@@ -37,6 +37,7 @@ final class Threads implements AutoCloseable {
     }
 
     /** Linux heeds the priority only under {@code -XX:ThreadPriorityPolicy=1}. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     Executor pool(String name, int count, int priority) {
         var pool = new ThreadPoolExecutor(
                 count,

@@ -11,7 +11,7 @@
  * One roster's graph   Epoch, Tips
  *   own events         Gate, Author, Gossip
  *   peers' events      Intake, Orphans, Orphan, Repair, Relays, EarlySketches
- *   their signatures   Vouching
+ *   their signatures   Vouching, Cases
  *   liars              Budgets, Forkers
  * Blocks               Chain, Shares, Durability
  * Coming back          CatchUp, Supply
