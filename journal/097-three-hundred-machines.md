@@ -20,8 +20,12 @@ too slow is soon offered three times the load, and does not recover.
 The test network made it worse, by an amount not known. Above 256 machines it kept losing links: 7, 2, 13 and 2 nodes were
 cut off from most others at the start of the four runs, and their members' retries were there from the first second.
 
-**Wrong guess:** that shedding late checks (run 3) would be enough. It is kept, since it cannot add work, but no run
-isolates what it gains.
+**Wrong guess:** that shedding late checks (run 3) would be enough. It is kept, but no run
+isolates what it gains, and it brought a leak (`480fa08`) that may have made run 3 worse.
+
+**The same spiral shows on 100 machines under `crashes.json`.** With 33 down, they kept up, at p99 3.9 s. Twenty seconds after
+the restart they fell behind, and 5.6 million actions drew 50 million retries. Every promise held. The nodes that came back
+fetched 1.7 GB and took 145 s to serve, so catching up through the links that carry the peak is the first suspect.
 
 **To try next**, in this order:
 
