@@ -1,5 +1,10 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.hashgraph.store.Round;
+import coop.tidewater.hashgraph.store.Rounds;
+import coop.tidewater.hashgraph.store.Vertex;
+import coop.tidewater.hashgraph.view.Sight;
+import coop.tidewater.hashgraph.view.Witnesses;
 import coop.tidewater.protocol.event.Event;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,8 +38,8 @@ final class Election {
     /** A witness votes by its sight of the round before its own. */
     private record Voter(Event event, int creator, Witnesses endorsed, Witnesses stronglySeen) {
         static Voter of(Vertex witness) {
-            Sight sight = witness.view.outlook().previous();
-            return new Voter(witness.event, witness.event.creator(), sight.endorsed(), sight.stronglySeen());
+            Sight sight = witness.view().outlook().previous();
+            return new Voter(witness.event(), witness.event().creator(), sight.endorsed(), sight.stronglySeen());
         }
     }
 
@@ -65,17 +70,18 @@ final class Election {
         this.rounds = rounds;
         this.supermajority = supermajority;
         this.coinPeriod = coinPeriod;
-        for (Vertex witness : rounds.get(round).witnesses) {
-            undecided.add(new Candidate(witness, witness.event.creator(), witness.view.forkNumber(), new Ballots()));
+        for (Vertex witness : rounds.get(round).witnesses()) {
+            undecided.add(new Candidate(
+                    witness, witness.event().creator(), witness.view().forkNumber(), new Ballots()));
         }
         for (long later = round + 2; later < rounds.end(); later++) {
-            rounds.get(later).witnesses.forEach(this::hear);
+            rounds.get(later).witnesses().forEach(this::hear);
         }
     }
 
     /** Lets a witness decide what it can. The witnesses that it descends from must have been heard. */
     void hear(Vertex witness) {
-        int distance = (int) (witness.event.round() - round);
+        int distance = (int) (witness.event().round() - round);
         if (distance < 2 || isDecided()) {
             return;
         }
@@ -100,7 +106,7 @@ final class Election {
     List<Vertex> judges() {
         var judges = new TreeMap<Integer, Vertex>();
         for (Vertex witness : famous) {
-            judges.merge(witness.event.creator(), witness, Election::lowerHash);
+            judges.merge(witness.event().creator(), witness, Election::lowerHash);
         }
         return List.copyOf(judges.values());
     }
@@ -109,7 +115,7 @@ final class Election {
         seen.andNot(entered.at(distance));
         entered.at(distance).or(seen);
         List<Voter> voters = seen.stream()
-                .mapToObj(creator -> Voter.of(rounds.get(round + distance).stronglySeenWitness(creator)))
+                .mapToObj(creator -> Voter.of(stronglySeenWitness(round + distance, creator)))
                 .toList();
         for (Candidate candidate : undecided) {
             BitSet yes = candidate.yes().at(distance);
@@ -119,6 +125,12 @@ final class Election {
                 }
             }
         }
+    }
+
+    /** By invariant H1 there is only one, whoever sees it. */
+    private Vertex stronglySeenWitness(long votingRound, int creator) {
+        Round held = rounds.get(votingRound);
+        return Invariant.H3.require(held.witness(creator, held.stronglySeen().forkNumberOf(creator)), votingRound);
     }
 
     private boolean votesYes(Voter voter, int distance, Candidate candidate) {
@@ -166,6 +178,6 @@ final class Election {
     }
 
     private static Vertex lowerHash(Vertex one, Vertex other) {
-        return one.event.hash().compareTo(other.event.hash()) <= 0 ? one : other;
+        return one.event().hash().compareTo(other.event().hash()) <= 0 ? one : other;
     }
 }

@@ -1,29 +1,24 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.hashgraph.store.Round;
+import coop.tidewater.hashgraph.store.Rounds;
+import coop.tidewater.hashgraph.store.Vertex;
+import coop.tidewater.hashgraph.view.View;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's graph of one epoch: events in, ordered rounds out. docs/ORDER.md has the rule and why it is safe; {@link
- * Lineage}, {@link Election} and {@link Ordering} are its three steps. For one thread at a time. An {@link
+ * One node's graph of one epoch: events in, ordered rounds out. For one thread at a time. An {@link
  * IllegalStateException} is a broken {@link Invariant}, on which the node must halt.
  */
 public final class Hashgraph {
-    private final int rosterSize;
-    private final int supermajority;
-    private final Rules rules;
-    private final Memo memo;
-    private final Rounds rounds = new Rounds();
-    private final List<OrderedRound> ordered = new ArrayList<>();
-    private long certifiedRound = -1;
-    private long electionRound;
-    private @Nullable Election election;
-    private long coinFlips;
-    private long staleEvents;
+    private final Rounds rounds;
+    private final Division division;
+    private final Consensus consensus;
 
     public Hashgraph(int rosterSize, Rules rules) {
         this(rosterSize, rules, Memo.NONE);
@@ -33,10 +28,9 @@ public final class Hashgraph {
         if (rosterSize < 1 || rosterSize > Slot.MAX_CREATOR + 1) {
             throw new IllegalArgumentException("a roster cannot have " + rosterSize + " seats");
         }
-        this.rosterSize = rosterSize;
-        this.supermajority = Rules.supermajorityOf(rosterSize);
-        this.rules = rules;
-        this.memo = memo;
+        rounds = new Rounds(rosterSize, memo);
+        division = new Division(rosterSize, rounds);
+        consensus = new Consensus(rosterSize, rules, rounds);
     }
 
     /**
@@ -61,24 +55,18 @@ public final class Hashgraph {
         if (event.round() > rounds.end()) {
             return Admission.WRONG_ROUND;
         }
-        Round round = rounds.find(event.round());
-        Memo.Page page = round != null ? round.page : memo.page(event.epoch(), rosterSize, event.round());
+        Memo.Page page = rounds.pageOf(event);
         View view = viewIfRoundIsRight(event, page);
         if (view == null) {
             return Admission.WRONG_ROUND;
         }
-        if (round == null) {
-            rounds.open(event.round(), new Round(rosterSize, page));
-        }
-        hold(new Vertex(event, view));
+        consensus.hear(rounds.add(event, view, page));
         return Admission.ADDED;
     }
 
     /** The rounds decided since the last call, without gaps except for rounds that were certified first. */
     public List<OrderedRound> takeOrdered() {
-        List<OrderedRound> taken = List.copyOf(ordered);
-        ordered.clear();
-        return taken;
+        return consensus.takeOrdered();
     }
 
     /**
@@ -87,44 +75,12 @@ public final class Hashgraph {
      * nodes with lower floors read its mind from there. No event should be made of a draft below the floor.
      */
     public Draft draft(int creator, List<EventRef> parents) {
-        long round = 0;
-        for (EventRef parent : parents) {
-            round = Math.max(round, parent.round());
-        }
-        Lineage lineage = lineage(creator, round, parents);
-        Sight own = lineage.sight(round);
-        if (own.stronglySeen().size() >= supermajority) {
-            return new Draft(round + 1, 1, true);
-        }
-        EventRef first = parents.isEmpty() ? null : parents.getFirst();
-        if (first == null || first.creator() != creator || first.round() < Math.max(round, floor())) {
-            return new Draft(round, own.endorsed().size() + (own.endorsed().hasOneOf(creator) ? 0 : 1), true);
-        }
-        Outlook before = held(first).view.outlook();
-        boolean endorsesMore = own.endorsed().size() > before.own().endorsed().size()
-                || (round > floor()
-                        && lineage.inherited(round - 1).endorsed().size()
-                                > before.previous().endorsed().size());
-        return new Draft(round, own.endorsed().size(), endorsesMore);
+        return division.draft(creator, parents);
     }
 
-    /**
-     * Says that the rounds up to this one are settled, and prunes. It may be far ahead of the events held: the next round
-     * can order only events above the new floor, and which of those are already ordered follows from the elections
-     * above the floor, which are held again in silence.
-     */
+    /** Says that the rounds up to this one are settled, and prunes. It may be far ahead of the events held. */
     public void certifiedThrough(long round) {
-        if (round <= certifiedRound) {
-            return;
-        }
-        certifiedRound = round;
-        ordered.removeIf(decided -> decided.round() <= round);
-        rounds.raiseFloor(Math.max(0, round - rules.depth()));
-        if (electionRound < cutOf(round + 1)) {
-            electionRound = cutOf(round + 1);
-            election = null;
-            decideRounds();
-        }
+        consensus.certifiedThrough(round);
     }
 
     /** The lowest round that is held or admitted. */
@@ -139,7 +95,7 @@ public final class Hashgraph {
 
     /** The highest round that is decided here or certified, or -1. */
     public long decidedRound() {
-        return Math.max(electionRound - 1, certifiedRound);
+        return consensus.decidedRound();
     }
 
     /** How many events are held. */
@@ -149,12 +105,12 @@ public final class Hashgraph {
 
     /** How many votes a coin has cast in the rounds ordered here. */
     public long coinFlips() {
-        return coinFlips;
+        return consensus.coinFlips();
     }
 
     /** How many held events the cut has passed unordered. */
     public long staleEvents() {
-        return staleEvents;
+        return consensus.staleEvents();
     }
 
     /** The event that was first admitted in a slot. */
@@ -165,7 +121,7 @@ public final class Hashgraph {
 
     public @Nullable Event find(EventRef ref) {
         Vertex vertex = rounds.find(ref);
-        return vertex == null ? null : vertex.event;
+        return vertex == null ? null : vertex.event();
     }
 
     /** Whether more than one event is held in a slot. */
@@ -179,7 +135,7 @@ public final class Hashgraph {
         Round held = rounds.find(round);
         return held == null
                 ? List.of()
-                : held.vertices.stream().map(vertex -> vertex.event).toList();
+                : held.vertices().stream().map(Vertex::event).toList();
     }
 
     /** The judges of a round; none unless it is held and was decided here. */
@@ -187,96 +143,19 @@ public final class Hashgraph {
         Round held = rounds.find(round);
         return held == null
                 ? List.of()
-                : held.judges.stream().map(vertex -> vertex.event).toList();
+                : held.judges().stream().map(Vertex::event).toList();
     }
 
-    /**
-     * An event belongs to a round if it strongly sees a supermajority of the witnesses of the round before, and not of
-     * that round. At the floor the round before is gone, and the event is taken at its word.
-     */
     private @Nullable View viewIfRoundIsRight(Event event, Memo.Page page) {
         View recalled = page.recall(event.ref());
         if (recalled != null) {
             return recalled;
         }
-        long round = event.round();
-        boolean atFloor = round == floor();
-        Lineage lineage = lineage(event.creator(), round, event.parents());
-        Sight own = lineage.sight(round);
-        Sight previous = atFloor ? Sight.blind(rosterSize) : lineage.sight(round - 1);
-        boolean earned = previous.stronglySeen().size() >= supermajority
-                && own.stronglySeen().size() < supermajority;
-        if (!earned && !atFloor) {
-            return null;
-        }
-        View view = lineage.view(event, own, previous, page.forkNumbers);
+        View view = division.viewIfRoundIsRight(event, page.forkNumbers());
         // A view made at the floor is unchecked and half blind. It would mislead a node with a lower floor.
-        if (!atFloor || round == 0) {
+        if (view != null && (event.round() > floor() || event.round() == 0)) {
             page.remember(event.ref(), view);
         }
         return view;
-    }
-
-    private Lineage lineage(int creator, long round, List<EventRef> parents) {
-        long lowest = Math.max(round - 1, floor());
-        var views = new ArrayList<View>(parents.size());
-        for (EventRef parent : parents) {
-            if (parent.round() >= lowest) {
-                views.add(held(parent).view);
-            }
-        }
-        return new Lineage(rosterSize, creator, round, views);
-    }
-
-    private Vertex held(EventRef parent) {
-        Vertex vertex = rounds.find(parent);
-        if (vertex == null) {
-            throw new IllegalArgumentException("the parent " + parent + " is not held");
-        }
-        return vertex;
-    }
-
-    private void hold(Vertex vertex) {
-        long round = vertex.event.round();
-        rounds.get(round).add(vertex);
-        for (long seen = Math.max(round - 1, floor()); seen <= round; seen++) {
-            rounds.get(seen).noteStronglySeen(vertex.view.outlook().of(seen).stronglySeen(), vertex);
-        }
-        if (vertex.event.slot().isWitness()) {
-            if (election != null) {
-                election.hear(vertex);
-            }
-            decideRounds();
-        }
-    }
-
-    /** Rounds are ordered in turn, so one election at a time is enough. */
-    private void decideRounds() {
-        while (electionRound + 2 < rounds.end()) {
-            if (election == null) {
-                election = new Election(electionRound, rounds, supermajority, rules.coinPeriod());
-            }
-            if (!election.isDecided()) {
-                return;
-            }
-            // A certified round is redone only for what it took from those to come, so their cut is low enough.
-            long cut = cutOf(Math.max(electionRound, certifiedRound + 1));
-            OrderedRound round =
-                    new Ordering(rounds, electionRound, cut, election.judges(), rules.judges()).apply(supermajority);
-            if (electionRound > certifiedRound) {
-                ordered.add(round);
-                coinFlips += election.coinFlips();
-                staleEvents += electionRound >= rules.depth()
-                        ? rounds.get(cut).unordered.size()
-                        : 0;
-            }
-            election = null;
-            electionRound++;
-        }
-    }
-
-    /** The lowest round whose events this round can order. */
-    private long cutOf(long round) {
-        return Math.max(0, round - rules.depth());
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.hashgraph;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the proofs in docs/ORDER.md rest on. No input breaks one unless a third of the roster lies or this code is
  * wrong. Then no answer can be trusted, and the node must halt.
@@ -8,8 +10,7 @@ enum Invariant {
     H1("two forks are never both strongly seen"),
     H2("a voter strongly sees a supermajority of the witnesses of the round before its own"),
     H3("every ancestor of a held event is held, down to the floor"),
-    H4("an event is ordered at most once"),
-    H5("the rounds held are consecutive, from the floor up");
+    H4("an event is ordered at most once");
 
     private final String statement;
 
@@ -23,7 +24,14 @@ enum Invariant {
         }
     }
 
-    IllegalStateException brokenAt(Object subject) {
+    <T> T require(@Nullable T found, Object subject) {
+        if (found == null) {
+            throw brokenAt(subject);
+        }
+        return found;
+    }
+
+    private IllegalStateException brokenAt(Object subject) {
         return new IllegalStateException("invariant " + this + " (" + statement + ") is broken at " + subject);
     }
 }

@@ -1,10 +1,16 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.hashgraph.view.ForkNumbers;
+import coop.tidewater.hashgraph.view.Newest;
+import coop.tidewater.hashgraph.view.Outlook;
+import coop.tidewater.hashgraph.view.Sight;
+import coop.tidewater.hashgraph.view.View;
+import coop.tidewater.hashgraph.view.Witnesses;
 import coop.tidewater.protocol.event.Event;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Works out what an event endorses and strongly sees, from its parents: the paper's {@code divideRounds}. */
+/** What an event endorses and strongly sees, given its parents: the paper's <em>see</em> and <em>strongly see</em>. */
 final class Lineage {
     private final int rosterSize;
     private final int creator;

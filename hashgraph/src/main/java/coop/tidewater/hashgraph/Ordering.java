@@ -1,5 +1,7 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.hashgraph.store.Rounds;
+import coop.tidewater.hashgraph.store.Vertex;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -28,30 +30,30 @@ final class Ordering {
 
     /** Marks the round's events as ordered, and returns them. */
     OrderedRound apply(int supermajority) {
-        rounds.get(round).judges = judges;
-        rounds.get(round).verdict = digestOfJudges();
+        Hash verdict = digestOfJudges();
+        rounds.get(round).decide(judges, verdict);
         var events = new ArrayList<Event>();
-        for (EventRef ref : rounds.get(round).page.sequence(rule, verdictsSinceCut(), this::sequence)) {
-            Vertex vertex = rounds.ancestor(ref);
-            Invariant.H4.check(!vertex.ordered, vertex);
-            vertex.ordered = true;
-            events.add(vertex.event);
+        for (EventRef ref : rounds.sequenceOf(round, cut, rule, () -> sequence(verdict.first()))) {
+            Vertex vertex = ancestor(ref);
+            Invariant.H4.check(!vertex.isOrdered(), vertex);
+            vertex.setOrdered();
+            events.add(vertex.event());
         }
         for (long earlier = cut; earlier <= round; earlier++) {
-            rounds.get(earlier).unordered.removeIf(vertex -> vertex.ordered);
+            rounds.get(earlier).unordered().removeIf(Vertex::isOrdered);
         }
         return new OrderedRound(round, judges.size() >= supermajority ? medianTimeMillis() : 0, List.copyOf(events));
     }
 
     /** A parent has a lower round or generation. Ties go by hashes, mixed with what nobody knew when signing. */
-    private List<EventRef> sequence() {
-        long whitening = rounds.get(round).verdict.first();
+    private List<EventRef> sequence(long whitening) {
         return received().stream()
-                .sorted(Comparator.comparingLong((Vertex vertex) -> vertex.view.round())
-                        .thenComparingInt(vertex -> vertex.view.generation())
-                        .thenComparingLong(vertex -> vertex.event.hash().first() ^ whitening)
-                        .thenComparing(vertex -> vertex.event.hash()))
-                .map(vertex -> vertex.event.ref())
+                .sorted(Comparator.comparingLong(
+                                (Vertex vertex) -> vertex.view().round())
+                        .thenComparingInt(vertex -> vertex.view().generation())
+                        .thenComparingLong(vertex -> vertex.event().hash().first() ^ whitening)
+                        .thenComparing(vertex -> vertex.event().hash()))
+                .map(vertex -> vertex.event().ref())
                 .toList();
     }
 
@@ -59,14 +61,13 @@ final class Ordering {
     private List<Vertex> received() {
         int marks = rule == Judges.ALL ? judges.size() : 1;
         for (int i = 0; i < judges.size(); i++) {
-            reachedBy(judges.get(i)).set(i % marks);
+            judges.get(i).marks().set(i % marks);
         }
         var received = new ArrayList<Vertex>();
         for (long earlier = round; earlier >= cut; earlier--) {
-            for (Vertex vertex : rounds.get(earlier).unordered.reversed()) {
-                BitSet reachedBy = vertex.reachedBy;
+            for (Vertex vertex : rounds.get(earlier).unordered().reversed()) {
+                BitSet reachedBy = vertex.takeMarks();
                 if (reachedBy != null) {
-                    vertex.reachedBy = null;
                     handDown(vertex, reachedBy);
                     if (reachedBy.cardinality() == marks) {
                         received.add(vertex);
@@ -79,41 +80,29 @@ final class Ordering {
 
     /** It may stop at an ordered parent: the ancestors of that were ordered with it, or were below a lower cut. */
     private void handDown(Vertex child, BitSet marks) {
-        for (EventRef ref : child.event.parents()) {
+        for (EventRef ref : child.event().parents()) {
             if (ref.round() >= cut) {
-                Vertex parent = rounds.ancestor(ref);
-                if (!parent.ordered) {
-                    reachedBy(parent).or(marks);
+                Vertex parent = ancestor(ref);
+                if (!parent.isOrdered()) {
+                    parent.marks().or(marks);
                 }
             }
         }
     }
 
-    private static BitSet reachedBy(Vertex vertex) {
-        if (vertex.reachedBy == null) {
-            vertex.reachedBy = new BitSet();
-        }
-        return vertex.reachedBy;
-    }
-
-    /** Everything that the sequence depends on: no round below the cut can order an event above it. */
-    private List<Hash> verdictsSinceCut() {
-        var verdicts = new ArrayList<Hash>();
-        for (long earlier = cut; earlier <= round; earlier++) {
-            verdicts.add(rounds.get(earlier).verdict);
-        }
-        return verdicts;
+    private Vertex ancestor(EventRef ref) {
+        return Invariant.H3.require(rounds.find(ref), ref);
     }
 
     private Hash digestOfJudges() {
         var out = new Encoder(judges.size() * Hash.BYTES);
-        judges.forEach(judge -> judge.event.hash().encode(out));
+        judges.forEach(judge -> judge.event().hash().encode(out));
         return Hash.of(out);
     }
 
     private long medianTimeMillis() {
         return judges.stream()
-                .mapToLong(judge -> judge.event.timeMillis())
+                .mapToLong(judge -> judge.event().timeMillis())
                 .sorted()
                 .toArray()[judges.size() / 2];
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.hashgraph.store.Rounds;
+import coop.tidewater.hashgraph.store.Vertex;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
@@ -90,15 +93,16 @@ class HashgraphTest {
     }
 
     private OrderedRound orderWith(Judges rule, String... judges) {
-        Memo.Page page = Memo.NONE.page(0, 4, 0);
-        var round = new Round(4, page);
-        for (String name : judges) {
-            Event event = script.events.get(name);
-            var lineage = new Lineage(4, event.creator(), 0, List.of());
-            round.add(new Vertex(event, lineage.view(event, Sight.blind(4), Sight.blind(4), page.forkNumbers)));
+        var rounds = new Rounds(4, Memo.NONE);
+        var division = new Division(4, rounds);
+        for (Event event : script.events.values()) {
+            Memo.Page page = rounds.pageOf(event);
+            rounds.add(event, division.viewIfRoundIsRight(event, page.forkNumbers()), page);
         }
-        var rounds = new Rounds();
-        rounds.open(0, round);
-        return new Ordering(rounds, 0, 0, round.witnesses, rule).apply(3);
+        List<Vertex> vertices = rounds.get(0).witnesses().stream()
+                .filter(witness ->
+                        script.refs(List.of(judges)).contains(witness.event().ref()))
+                .toList();
+        return new Ordering(rounds, 0, 0, vertices, rule).apply(3);
     }
 }

@@ -2,6 +2,8 @@ package coop.tidewater.hashgraph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.hashgraph.view.View;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.lang.ref.Reference;

@@ -3,6 +3,7 @@ package coop.tidewater.hashgraph;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package coop.tidewater.hashgraph;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import coop.tidewater.hashgraph.view.Witnesses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

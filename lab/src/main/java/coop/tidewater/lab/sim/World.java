@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.hashgraph.Memo;
+import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Scheduler;

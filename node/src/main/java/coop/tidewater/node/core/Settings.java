@@ -1,7 +1,7 @@
 package coop.tidewater.node.core;
 
-import coop.tidewater.hashgraph.Memo;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.hashgraph.store.Memo;
 import java.util.function.IntFunction;
 
 /**

@@ -1,4 +1,4 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.view;
 
 import coop.tidewater.protocol.event.Slot;
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Merging these is the one step that costs parents × roster. So the slots are kept as rows of bits, a bit per
  * creator, and are compared 64 creators at a time.
  */
-final class Newest {
+public final class Newest {
     // The rows: whether there is such an event, whether it is of the later round, and the binary digits of its index.
     private static final int PRESENT = 0;
     private static final int LATER_ROUND = 1;
@@ -22,7 +22,7 @@ final class Newest {
     private final @Nullable Outlook[] outlooks;
     private long[] bits;
 
-    Newest(int rosterSize) {
+    public Newest(int rosterSize) {
         wordsPerRow = Math.ceilDiv(rosterSize, Long.SIZE);
         outlooks = new Outlook[rosterSize];
         bits = new long[FIRST_DIGIT * wordsPerRow];
@@ -30,12 +30,12 @@ final class Newest {
 
     /** If true, the event is an ancestor of one already merged. False proves nothing. */
     @SuppressWarnings("ReferenceEquality")
-    boolean includes(Outlook event) {
+    public boolean includes(Outlook event) {
         return outlooks[event.slot().creator()] == event;
     }
 
     /** Enters the event itself, unless it is a liar's and descends from a slot of its own that is as high. */
-    void enterOwn(Outlook own) {
+    public void enterOwn(Outlook own) {
         Slot slot = own.slot();
         Outlook held = outlooks[slot.creator()];
         if (held != null && held.slot().compareTo(slot) >= 0) {
@@ -50,7 +50,7 @@ final class Newest {
     }
 
     /** What the newest events of all creators but one endorse among the witnesses of a round. */
-    List<Witnesses> endorsements(long witnessRound, int exceptCreator) {
+    public List<Witnesses> endorsements(long witnessRound, int exceptCreator) {
         var endorsements = new ArrayList<Witnesses>(outlooks.length);
         for (int creator = 0; creator < outlooks.length; creator++) {
             Outlook outlook = outlooks[creator];
@@ -62,7 +62,7 @@ final class Newest {
     }
 
     /** Takes a parent's entries where their slots are higher, so that a tie goes to the earlier parent. */
-    void takeHigher(Newest parent, boolean sameRound) {
+    public void takeHigher(Newest parent, boolean sameRound) {
         int length = Math.max(bits.length, parent.bits.length);
         for (int word = 0; word < wordsPerRow; word++) {
             int presentAt = PRESENT * wordsPerRow + word;

@@ -1,5 +1,6 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.store;
 
+import coop.tidewater.hashgraph.view.Witnesses;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -13,18 +14,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The events that a node holds of one round. Its lists are in order of arrival, so parents come first. */
-final class Round {
-    final Memo.Page page;
-    final List<Vertex> vertices = new ArrayList<>();
-    final List<Vertex> witnesses = new ArrayList<>();
-    final List<Vertex> unordered = new ArrayList<>();
+public final class Round {
+    private final int rosterSize;
+    private final Memo.Page page;
+    private final List<Vertex> vertices = new ArrayList<>();
+    private final List<Vertex> witnesses = new ArrayList<>();
+    private final List<Vertex> unordered = new ArrayList<>();
+    private final Witnesses stronglySeen;
 
     // Once the round is decided: its judges, and their digest.
-    List<Vertex> judges = List.of();
-    Hash verdict = Hash.ZERO;
-
-    private final int rosterSize;
-    private final Witnesses stronglySeen;
+    private List<Vertex> judges = List.of();
+    private Hash verdict = Hash.ZERO;
 
     // The first event of each slot is in flat tables, by cell. Only forks need a hash table.
     private @Nullable Event[] firstEvents = {};
@@ -42,7 +42,7 @@ final class Round {
     }
 
     void add(Vertex vertex) {
-        Event event = vertex.event;
+        Event event = vertex.event();
         vertices.add(vertex);
         unordered.add(vertex);
         if (event.slot().isWitness()) {
@@ -61,37 +61,59 @@ final class Round {
             forkedCells.set(cell);
             forks.put(event.ref(), vertex);
             if (event.slot().isWitness()) {
-                forkedWitnesses.put(new WitnessName(event.creator(), vertex.view.forkNumber()), vertex);
+                forkedWitnesses.put(
+                        new WitnessName(event.creator(), vertex.view().forkNumber()), vertex);
             }
         }
     }
 
-    /** Checks that what one more event strongly sees of this round fits with what all the others do. */
-    void noteStronglySeen(Witnesses seen, Vertex seer) {
-        Invariant.H1.check(stronglySeen.agreesWith(seen), seer);
-        stronglySeen.fillFrom(seen);
+    public List<Vertex> vertices() {
+        return vertices;
     }
 
-    /** The only witness of this creator that anything strongly sees. */
-    Vertex stronglySeenWitness(int creator) {
-        int forkNumber = stronglySeen.forkNumberOf(creator);
-        Vertex witness = firstVertices[creator];
-        if (witness != null && witness.view.forkNumber() != forkNumber) {
-            witness = forkedWitnesses.get(new WitnessName(creator, forkNumber));
-        }
-        if (witness == null) {
-            throw Invariant.H3.brokenAt("a witness of creator " + creator);
-        }
-        return witness;
+    public List<Vertex> witnesses() {
+        return witnesses;
     }
 
-    @Nullable
-    Event first(long packedSlot) {
+    public List<Vertex> unordered() {
+        return unordered;
+    }
+
+    /** The witnesses that any held event strongly sees. */
+    public Witnesses stronglySeen() {
+        return stronglySeen;
+    }
+
+    public List<Vertex> judges() {
+        return judges;
+    }
+
+    public void decide(List<Vertex> judges, Hash verdict) {
+        this.judges = judges;
+        this.verdict = verdict;
+    }
+
+    Hash verdict() {
+        return verdict;
+    }
+
+    Memo.Page page() {
+        return page;
+    }
+
+    public @Nullable Vertex witness(int creator, int forkNumber) {
+        Vertex first = firstVertices[creator];
+        return first == null || first.view().forkNumber() == forkNumber
+                ? first
+                : forkedWitnesses.get(new WitnessName(creator, forkNumber));
+    }
+
+    public @Nullable Event first(long packedSlot) {
         int cell = cellOf(packedSlot);
         return cell < firstEvents.length ? firstEvents[cell] : null;
     }
 
-    boolean isForked(long packedSlot) {
+    public boolean isForked(long packedSlot) {
         return first(packedSlot) != null && forkedCells.get(cellOf(packedSlot));
     }
 

@@ -1,4 +1,4 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.view;
 
 import coop.tidewater.protocol.event.EventRef;
 import java.util.HashMap;
@@ -8,15 +8,15 @@ import java.util.Map;
  * Short names for one round's witnesses: each creator's are numbered from 0 as they turn up. The numbers depend on
  * arrival, so they are only ever compared for equality.
  */
-final class ForkNumbers {
+public final class ForkNumbers {
     private final Map<EventRef, Integer> numbers = new HashMap<>();
     private final int[] nextByCreator;
 
-    ForkNumbers(int rosterSize) {
+    public ForkNumbers(int rosterSize) {
         nextByCreator = new int[rosterSize];
     }
 
-    synchronized int of(EventRef witness) {
+    public synchronized int of(EventRef witness) {
         return numbers.computeIfAbsent(witness, _ -> nextByCreator[witness.creator()]++);
     }
 }

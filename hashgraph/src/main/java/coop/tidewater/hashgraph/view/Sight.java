@@ -1,9 +1,9 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.view;
 
 /** What one event makes of the witnesses of one round. It depends on no ancestor below that round. */
-record Sight(Witnesses endorsed, Witnesses stronglySeen) {
+public record Sight(Witnesses endorsed, Witnesses stronglySeen) {
     /** Of no witness at all. */
-    static Sight blind(int rosterSize) {
+    public static Sight blind(int rosterSize) {
         return new Sight(new Witnesses(rosterSize), new Witnesses(rosterSize));
     }
 }

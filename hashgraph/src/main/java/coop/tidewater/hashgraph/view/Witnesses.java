@@ -1,4 +1,4 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.view;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,18 +11,18 @@ import java.util.List;
  * per binary digit, so every operation handles 64 creators at a time, and without forks there are no digits at all.
  * Only the code that creates a set may change it, before it shares it.
  */
-final class Witnesses {
+public final class Witnesses {
     private static final long[][] NO_DIGITS = {};
 
     private final long[] creators;
     private long[][] digits = NO_DIGITS;
 
-    Witnesses(int rosterSize) {
+    public Witnesses(int rosterSize) {
         creators = new long[Math.ceilDiv(rosterSize, Long.SIZE)];
     }
 
     /** The witnesses that are in at least {@code threshold} of the sets. The threshold must be more than half. */
-    static Witnesses commonTo(int threshold, List<Witnesses> sets, int rosterSize) {
+    public static Witnesses commonTo(int threshold, List<Witnesses> sets, int rosterSize) {
         var common = new Witnesses(rosterSize);
         if (sets.size() < threshold) {
             return common;
@@ -52,7 +52,7 @@ final class Witnesses {
     }
 
     /** Counts in all 64 positions at once, a binary digit at a time, leaving the carries in {@code words}. */
-    static long bitsSetInAtLeast(int threshold, long[] words) {
+    private static long bitsSetInAtLeast(int threshold, long[] words) {
         long reached = -1;
         int length = words.length;
         for (int weight = 1; weight <= Math.max(words.length, threshold); weight *= 2) {
@@ -70,7 +70,7 @@ final class Witnesses {
     }
 
     /** Takes the other's choice for each creator for which this has none yet. */
-    void fillFrom(Witnesses other) {
+    public void fillFrom(Witnesses other) {
         for (int word = 0; word < creators.length; word++) {
             long fresh = other.creators[word] & ~creators[word];
             if (fresh != 0) {
@@ -83,22 +83,22 @@ final class Witnesses {
     }
 
     /** Adds a witness of a creator that has none here yet. */
-    void add(int creator, int forkNumber) {
+    public void add(int creator, int forkNumber) {
         creators[creator / Long.SIZE] |= 1L << creator;
         for (int digit = 0; forkNumber >> digit != 0; digit++) {
             setDigits(digit, creator / Long.SIZE, (long) (forkNumber >> digit & 1) << creator);
         }
     }
 
-    boolean contains(int creator, int forkNumber) {
+    public boolean contains(int creator, int forkNumber) {
         return hasOneOf(creator) && forkNumberOf(creator) == forkNumber;
     }
 
-    boolean hasOneOf(int creator) {
+    public boolean hasOneOf(int creator) {
         return (creators[creator / Long.SIZE] >>> creator & 1) != 0;
     }
 
-    int forkNumberOf(int creator) {
+    public int forkNumberOf(int creator) {
         int number = 0;
         for (int digit = 0; digit < digits.length; digit++) {
             number |= (int) (digits[digit][creator / Long.SIZE] >>> creator & 1) << digit;
@@ -107,7 +107,7 @@ final class Witnesses {
     }
 
     /** Whether the two choose the same witness wherever both have one. */
-    boolean agreesWith(Witnesses other) {
+    public boolean agreesWith(Witnesses other) {
         for (int word = 0; word < creators.length; word++) {
             if ((creators[word] & other.creators[word] & differences(other, word)) != 0) {
                 return false;
@@ -116,11 +116,11 @@ final class Witnesses {
         return true;
     }
 
-    BitSet creators() {
+    public BitSet creators() {
         return BitSet.valueOf(creators);
     }
 
-    int size() {
+    public int size() {
         int size = 0;
         for (long word : creators) {
             size += Long.bitCount(word);

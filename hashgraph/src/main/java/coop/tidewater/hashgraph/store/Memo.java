@@ -1,5 +1,7 @@
-package coop.tidewater.hashgraph;
+package coop.tidewater.hashgraph.store;
 
+import coop.tidewater.hashgraph.view.ForkNumbers;
+import coop.tidewater.hashgraph.view.View;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import java.lang.ref.WeakReference;
@@ -24,7 +26,7 @@ public final class Memo {
 
     private record PageKey(long epoch, int rosterSize, long round) {}
 
-    private record SequenceKey(Judges rule, List<Hash> verdicts) {}
+    private record SequenceKey(Enum<?> rule, List<Hash> verdicts) {}
 
     public Memo() {
         this(true);
@@ -34,7 +36,7 @@ public final class Memo {
         this.remembers = remembers;
     }
 
-    Page page(long epoch, int rosterSize, long round) {
+    public Page page(long epoch, int rosterSize, long round) {
         if (!remembers) {
             return new Page(new ForkNumbers(rosterSize), new ForkNumbers(0));
         }
@@ -61,8 +63,8 @@ public final class Memo {
     }
 
     /** What is remembered of one round. */
-    final class Page {
-        final ForkNumbers forkNumbers;
+    public final class Page {
+        private final ForkNumbers forkNumbers;
         private final ForkNumbers forkNumbersBelow;
         private final Map<EventRef, View> views = new ConcurrentHashMap<>();
         private final Map<SequenceKey, List<EventRef>> sequences = new ConcurrentHashMap<>();
@@ -72,18 +74,21 @@ public final class Memo {
             this.forkNumbersBelow = forkNumbersBelow;
         }
 
-        @Nullable
-        View recall(EventRef event) {
+        public ForkNumbers forkNumbers() {
+            return forkNumbers;
+        }
+
+        public @Nullable View recall(EventRef event) {
             return views.get(event);
         }
 
-        void remember(EventRef event, View view) {
+        public void remember(EventRef event, View view) {
             if (remembers) {
                 views.putIfAbsent(event, view);
             }
         }
 
-        List<EventRef> sequence(Judges rule, List<Hash> verdicts, Supplier<List<EventRef>> compute) {
+        List<EventRef> sequence(Enum<?> rule, List<Hash> verdicts, Supplier<List<EventRef>> compute) {
             return remembers
                     ? sequences.computeIfAbsent(new SequenceKey(rule, verdicts), _ -> compute.get())
                     : compute.get();
