@@ -118,12 +118,12 @@ record Timeline(int nodes, List<Step> steps) {
         return outages;
     }
 
-    /** Nodes that were to leave, and liars, who may have been suspended. A smaller roster needs fewer nodes. */
+    /** Nodes that were to leave, and liars that leave proof, who may have been suspended. A smaller roster needs fewer. */
     private Set<Integer> mayBeUnseatedAt(Step now) {
         Stream<Strike> lies = steps.stream()
                 .filter(step -> step.seconds() <= now.seconds())
                 .map(Step::strike)
-                .filter(strike -> strike.fault().lies());
+                .filter(strike -> strike.fault().lies() && !(strike.fault().effect() instanceof Fault.Withhold));
         Stream<Strike> leaves =
                 now.inForce().stream().filter(strike -> strike.fault().effect() instanceof Fault.Leave);
         return Stream.concat(lies, leaves)
