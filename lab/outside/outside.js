@@ -1,17 +1,19 @@
 #!/usr/bin/env node
-import { mkdtempSync, rmSync } from 'node:fs';
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { catchesEveryPlant } from './check/plants.js';
 import { report } from './check/report.js';
 import { churnRoster } from './faults/faults.js';
 import { Federation } from './faults/federation.js';
+import { Host } from './faults/host.js';
 import { Machine } from './faults/machine.js';
 import { Power } from './faults/power.js';
 import { bouts, fight } from './faults/schedule.js';
 import { Switchboard } from './faults/switchboard.js';
+import { stepsOf, timetable } from './faults/timetable.js';
+import { witness } from './faults/witness.js';
 import { slowestCheckMillis } from './protocol/pairing.js';
 import { Random } from './random.js';
 import { Log, now } from './record/log.js';
@@ -22,12 +24,15 @@ const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits 
   run     [--seed 1] [--nodes 7] [--seconds 240] [--rate 500] [--only FAULT,...] [--port 23000] [--dir NEW] [--plant]
           Founds a network here, loads it, inflicts faults, and checks the record. Keeps its folder if a promise is broken.
           With --plant, it then plants a breach of each promise in the record, and demands that the checker finds it.
-  found   --dir NEW --hosts HOST,...
-          Founds a network for other machines, on ports 8700 and 8800. Machine i needs founded/ and coop<i>/node/.
-  record  --dir FOUNDED --record FILE [--seed 1] [--seconds 240] [--rate 500]
-          Loads that network and checks the record. You inflict the faults, and heal them all before the time is up.
-  check   --record FILE [--apart FROM-UNTIL]...
-          Checks a record again. Between those seconds since 1970, you kept any supermajority from meeting.`;
+  found   --dir NEW --hosts HOST,... [--seed 1] [--seconds 240]
+          Founds a network for other machines, on ports 8700 and 8800, and draws its timetable.json. Each machine needs a copy.
+          Keep to its steps within 3 s. Those with deeds mean 'act' on every machine; the power and the network are up to you.
+  act     --dir FOUNDED --node I --disk DIR --notes DIR [--step K]
+          Does this machine's deeds of that step. With no step, it installs and starts the node.
+  record  --dir FOUNDED --record FILE [--rate 500]
+          Loads that network and checks the record. The timetable's seconds count from when you start this.
+  check   --record FILE [--plant] [NOTES.jsonl...]
+          Checks a record again, together with the machines' notes of halts and deaths.`;
 
 /** With the first bit of the seed, a node that is away for some seconds comes back by a snapshot. With the second, epochs are short. */
 const [SNAPSHOT_BIT, CHURN_BIT] = [1, 2];
@@ -38,16 +43,24 @@ const { positionals, values: options } = parseArgs({
   allowPositionals: true,
   options: {
     seed: text('1'), nodes: text('7'), seconds: text('240'), rate: text('500'), port: text('23000'),
-    plant: { type: 'boolean' }, only: text(), dir: text(), hosts: text(), record: text(), apart: { type: 'string', multiple: true, default: [] },
+    plant: { type: 'boolean' }, only: text(), dir: text(), hosts: text(), record: text(),
+    node: text(), disk: text(), notes: text(), step: text(),
   },
 });
 
+const settingsFor = (seed) => (seed & SNAPSHOT_BIT ? ['snapshot-blocks = 16'] : []);
+const readTimetable = () => JSON.parse(readFileSync(join(options.dir, 'timetable.json')));
+const isKept = (entries) => report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));
+
 /** Records while `trouble` goes on, and gives the record. */
-async function recordDuring(federation, log, path, trouble) {
-  const recorder = new Recorder(federation.access, log, options.seed);
+async function recordDuring(federation, log, path, seed, trouble) {
+  const recorder = new Recorder(federation.access, log, seed);
   try {
     await recorder.start(Number(options.rate));
-    await trouble(recorder, now() + 1_000 * options.seconds);
+    let isOver = false;
+    const churning = seed & CHURN_BIT && churnRoster({ federation, recorder, random: new Random(seed, 'churn') }, () => isOver);
+    await trouble(recorder).finally(() => (isOver = true));
+    await recorder.expect('the roster comes to rest', Promise.resolve(churning));
     await recorder.finish();
   } catch (error) {
     log.announce('brokenOff', { why: error.stack });
@@ -67,44 +80,50 @@ const commands = {
     await switchboard.open(places);
     const path = options.record ?? federation.path('record.jsonl');
     const log = new Log(path);
-    const snapshots = options.seed & SNAPSHOT_BIT ? ['snapshot-blocks = 16'] : [];
     const power = await Power.install(federation);
-    const machines = places.map((_, id) => new Machine(id, federation, [...switchboard.settingsOf(id), ...snapshots], power, log));
+    const machines = places.map((_, id) => new Machine(id, federation, [...switchboard.settingsOf(id), ...settingsFor(options.seed)], power, log));
     await Promise.all(machines.map((machine) => machine.plugIn()));
     machines.forEach((machine) => machine.start());
-    const entries = await recordDuring(federation, log, path, async (recorder, end) => {
-      const scene = { seed: options.seed, random: new Random(options.seed, 'churn'), federation, machines, switchboard, recorder };
-      const churning = options.seed & CHURN_BIT && churnRoster(scene, () => now() > end);
+    const entries = await recordDuring(federation, log, path, options.seed, async (recorder) => {
+      const end = now() + 1_000 * options.seconds;
       for (const bout of bouts(options.seed, places.length, options.only?.split(','))) {
         if (now() > end) break;
-        await fight(bout, scene);
+        await fight(bout, { seed: options.seed, federation, machines, switchboard, recorder });
       }
-      await recorder.expect('the roster comes to rest', Promise.resolve(churning));
     });
     await Promise.all(machines.map((machine) => machine.kill()));
-    const isKept = report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));
-    if (isKept && !options.dir) rmSync(federation.folder, { recursive: true });
-    if (!isKept) console.log(`The record and the nodes' logs are in ${federation.folder}`);
-    return isKept;
+    const isGood = isKept(entries);
+    if (isGood && !options.dir) rmSync(federation.folder, { recursive: true });
+    if (!isGood) console.log(`The record and the nodes' logs are in ${federation.folder}`);
+    return isGood;
   },
 
   async found() {
-    await new Federation(options.dir).found(options.hosts.split(',').map((host) => ({ api: `${host}:8700`, peer: `${host}:8800` })));
-    rmSync(join(options.dir, 'program'), { recursive: true });
+    const federation = new Federation(options.dir);
+    await federation.found(options.hosts.split(',').map((host) => ({ api: `${host}:8700`, peer: `${host}:8800` })));
+    const bouts = timetable(options.seed, federation.places.length, options.seconds);
+    await federation.makeSpares((id) => bouts.flatMap(({ strikes }) => strikes).filter(({ node, isReseated }) => node === id && isReseated).length);
+    writeFileSync(federation.path('timetable.json'), JSON.stringify({ seed: options.seed, steps: stepsOf(bouts), bouts }));
+    return true;
+  },
+
+  async act() {
+    const { seed, steps } = readTimetable();
+    const deeds = options.step ? (steps[options.step].deeds[options.node] ?? []) : [['install', settingsFor(seed)], ['start']];
+    await new Host(options.node, new Federation(options.dir), options.disk, options.notes).perform(deeds);
     return true;
   },
 
   async record() {
-    const wait = (_, end) => sleep(end - now());
-    return report(await recordDuring(new Federation(options.dir), new Log(options.record), options.record, wait)).length === 0;
+    const { seed, bouts } = readTimetable();
+    const federation = new Federation(options.dir);
+    federation.places.forEach((_, id) => federation.takeSpare(id, 0));
+    const trouble = (recorder) => witness(bouts, performance.timeOrigin, { federation, recorder });
+    return isKept(await recordDuring(federation, new Log(options.record), options.record, seed, trouble));
   },
 
   async check() {
-    const told = options.apart.flatMap((span) => {
-      const [from, until] = span.split('-').map((seconds) => 1_000 * seconds);
-      return [{ kind: 'apart', at: from, sides: [] }, { kind: 'together', at: until, since: from }];
-    });
-    return report((await Log.read(options.record)).concat(told)).length === 0;
+    return isKept((await Promise.all([options.record, ...positionals.slice(1)].map(Log.read))).flat());
   },
 };
 

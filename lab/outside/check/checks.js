@@ -42,6 +42,20 @@ export const checks = {
     for (const { placed, wrongOutcome } of replay(history, new Model())) if (wrongOutcome) yield { position: placed.position, wrongOutcome };
   },
 
+  *'P2 the roster changes only by the order'(history) {
+    const changes = enactedChanges(history);
+    const accused = new Set();
+    for (const [index, before] of history.chain.slice(0, -1).entries()) {
+      const after = history.chain[index + 1];
+      const wasEnacted = (kind, id) => changes.some((change) => change.epoch === before.epoch && change.kind === kind && change.id === id);
+      before.accused.forEach((creator) => accused.add(before.seats[creator]));
+      for (const id of after.seats) if (!before.seats.includes(id) && !wasEnacted('admit', id)) yield { admitted: id, height: after.height };
+      for (const id of before.seats) {
+        if (!after.seats.includes(id) && !wasEnacted('remove', id) && !accused.delete(id)) yield { removed: id, height: after.height };
+      }
+    }
+  },
+
   *'P3 at most once'(history) {
     const positions = new Map();
     for (const { action, position } of history.order) {
@@ -116,8 +130,9 @@ export const checks = {
   },
 
   *'P6 no answer before catching up'(history) {
+    const reads = history.honest('read');
     for (const { node, at, position } of history.all('afresh')) {
-      yield* history.honest('read').filter((read) => read.node === node && read.at > at && read.position < position);
+      yield* reads.filter((read) => read.node === node && read.at > at && read.position < position);
     }
   },
 
@@ -138,6 +153,15 @@ function follows(header, before) {
     header.time >= before.time &&
     header.epoch === before.epoch + (before.nextRoster ? 1 : 0)
   );
+}
+
+function enactedChanges(history) {
+  const done = (kind) => history.order.filter(({ action, verdict }) => action.operation.kind === kind && verdict === 0);
+  const proposed = new Map(done('propose').map(({ action, created }) => [created - 1, action.operation.change]));
+  return done('enact').map(({ action, block }) => {
+    const { kind, seat, seatId } = proposed.get(action.operation.proposal) ?? {};
+    return { kind, id: seat?.id ?? seatId, epoch: block.epoch };
+  });
 }
 
 /** Applies the final order to the model. Yields each action once it is applied, with the key that its account had before. */

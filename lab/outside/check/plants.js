@@ -3,7 +3,7 @@ import { keyPair, operations, signAction } from '../protocol/actions.js';
 import { checks } from './checks.js';
 import { History } from './history.js';
 
-const INSUFFICIENT_FUNDS = 4;
+const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -31,8 +31,17 @@ class Doctored {
   }
 
   /** Puts another action or verdict in that payment's place. */
-  rewritePayment({ encoded = this.payment.encoded, verdict = 0 }) {
-    const { block, position } = this.payment;
+  rewritePayment({ encoded, verdict = 0 }) {
+    this.#rewrite(this.payment, verdict, encoded);
+  }
+
+  /** Has an operation done that the rules refused for that reason. */
+  overrule(kind, refusal) {
+    this.#rewrite(this.truth.order.find(({ action, verdict }) => action.operation.kind === kind && verdict === refusal), 0);
+  }
+
+  #rewrite(placed, verdict, encoded = placed.encoded) {
+    const { block, position } = placed;
     const actions = block.actions.with(position - block.position - 1, [encoded.toString('base64'), verdict, 0]);
     this.change(this.any('block', ({ hash }) => hash === block.hash), { actions });
   }
@@ -41,6 +50,12 @@ class Doctored {
   misread(changes) {
     const read = this.any('read', ({ array, value }) => array === 'accounts' && value.balance > 0);
     this.change(read, { value: { ...read.value, ...changes } });
+  }
+
+  /** The second block, with other seats than the first. */
+  reseat(alter) {
+    const header = this.any('header', ({ height }) => height === 2);
+    this.change(header, { seats: alter(header.seats) });
   }
 
   get otherPayment() {
@@ -62,6 +77,8 @@ const plants = {
   'P2 one order': {
     'two blocks at one height': (record) => record.add(record.any('header', ({ height }) => height === 2), { hash: 'another' }),
     'time goes back': (record) => record.change(record.any('header', ({ height }) => height === 2), { time: 0 }),
+    'a position is skipped': (record) => record.change(record.any('header', ({ height }) => height === 2), { position: 2 ** 40 }),
+    'the chain is broken': (record) => record.change(record.any('header', ({ height }) => height === 2), { previous: 'another' }),
   },
   'P2 one state hash': {
     'a node has another': (record) => record.add(record.any('stateHash'), { hash: 'another' }),
@@ -72,12 +89,19 @@ const plants = {
       const signer = { account: record.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
       record.rewritePayment(signAction(record.any('network').id, signer, operations.transfer(0, 2 ** 40)));
     },
+    'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
+    'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
+  },
+  'P2 the roster changes only by the order': {
+    'a stranger gets a seat': (record) => record.reseat((seats) => [...seats, 9_999]),
+    'an honest node loses its seat': (record) => record.reseat((seats) => seats.slice(1)),
   },
   'P3 at most once': {
     'a replay is applied': (record) => record.rewritePayment({ encoded: record.otherPayment.encoded }),
   },
   'P3 only what its owner signed': {
     'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
+    'a forgery that was sent is applied': (record) => record.change(record.truth.sent.get(record.payment.id), { flaw: 'S + L' }),
     "a stranger's key is taken": (record) => record.rewritePayment(record.strangersPayment),
     'an expired action is applied': (record) => {
       const { block } = record.truth.order.find(({ action }) => action.expiry > 0);
@@ -109,6 +133,7 @@ const plants = {
   'P6 a fault costs only time': {
     'the network stays stuck': (record) => record.change(record.any('expected'), { isMet: false }),
     'a node halts': (record) => record.change(record.any('status'), { phase: 'halted' }),
+    'a node dies': (record) => record.add(record.any('status'), { kind: 'died' }),
   },
   'P6 no answer before catching up': {
     'a wiped node answers too soon': (record) => record.add({ kind: 'afresh', node: record.any('read').node, at: 0, position: 2 ** 40 }),

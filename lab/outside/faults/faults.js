@@ -23,20 +23,25 @@ async function startOnBackup(machine, scene, ...flags) {
   return startAfresh(machine, scene, () => machine.restore(), ...flags);
 }
 
+export const seat = (id, candidate, { recorder }) =>
+  recorder.council.decide((governance) => !holdsSeat(candidate, governance) && changes[isSeated(id, governance) ? 'replace' : 'admit'](candidate));
+
+export const unseat = (id, { recorder }) =>
+  recorder.council.decide((governance) => governance.seats.length > 4 && isSeated(id, governance) && changes.remove(id));
+
 /** New keys and an empty disk, through the roster. */
-async function reseat(machine, { federation, recorder }) {
+async function reseat(machine, scene) {
   await machine.kill();
-  await federation.renew(machine.id);
-  const candidate = federation.candidate(machine.id);
+  await scene.federation.renew(machine.id);
   await machine.plugIn();
-  await recorder.council.decide((governance) => !holdsSeat(candidate, governance) && changes[isSeated(machine.id, governance) ? 'replace' : 'admit'](candidate));
+  await seat(machine.id, scene.federation.candidate(machine.id), scene);
   machine.start();
 }
 
 /** Replaces a seat by itself, again and again, so that the other faults fall on the ends of epochs. */
-export async function churnRoster({ federation, machines, random, recorder }, isOver) {
+export async function churnRoster({ federation, random, recorder }, isOver) {
   for (; !isOver(); await sleep(random.below(4_000))) {
-    const candidate = federation.candidate(random.below(machines.length));
+    const candidate = federation.candidate(random.pick(recorder.client.nodes));
     // The rules never take a key again that has lied, even for the seat that it still holds.
     const isDisgraced = ({ convictions }) => convictions.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
     await recorder.council.decide((governance) => holdsSeat(candidate, governance) && !isDisgraced(governance) && changes.replace(candidate));
@@ -113,7 +118,7 @@ export const ofOne = {
   },
 
   async 'remove and admit'(machine, scene) {
-    await scene.recorder.council.decide((governance) => governance.seats.length > 4 && isSeated(machine.id, governance) && changes.remove(machine.id));
+    await unseat(machine.id, scene);
     return () => reseat(machine, scene);
   },
 };

@@ -10,7 +10,9 @@ import { fromHex } from '../protocol/encoding.js';
 
 const REPOSITORY = fileURLToPath(new URL('../../..', import.meta.url));
 const BRIEF_JVM = { ...process.env, COMMONS_JAVA_OPTIONS: '-XX:TieredStopAtLevel=1 -XX:+UseSerialGC' };
-const COMMANDS_AT_ONCE = Math.min(4, availableParallelism());
+const COMMANDS_AT_ONCE = Math.min(8, availableParallelism());
+
+const candidateIn = (folder) => fromHex(readFileSync(resolve(folder, 'descriptor'), 'utf8').match(/^[0-9a-f]+$/m)[0]);
 
 export class Federation {
   #candidates = [];
@@ -64,6 +66,26 @@ export class Federation {
     return this.#candidates[id];
   }
 
+  /** Puts aside each co-op's node, and after it as many with new keys as `countOf(id)` says, for machines that cannot make their own. */
+  makeSpares(countOf) {
+    return this.#forEachCoop(async (id) => {
+      for (let generation = 0; generation <= countOf(id); generation++) {
+        if (generation > 0) await this.renew(id);
+        cpSync(this.path(`coop${id}/node`), this.spare(id, generation), { recursive: true });
+        cpSync(this.path(`coop${id}/descriptor`), resolve(this.spare(id, generation), 'descriptor'));
+      }
+    });
+  }
+
+  spare(id, generation) {
+    return this.path(`coop${id}/spare${generation}`);
+  }
+
+  /** Makes that spare the co-op's candidate, and gives it. */
+  takeSpare(id, generation) {
+    return (this.#candidates[id] = candidateIn(this.spare(id, generation)));
+  }
+
   /** The command for one of the laboratory's classes, which inflict what a signal cannot: lies, and the loss of unsynced writes. */
   async labCommand(className) {
     const env = { ...process.env, COMMONS_JAVA_OPTIONS: '-XshowSettings:properties' };
@@ -74,7 +96,7 @@ export class Federation {
 
   async #init(id) {
     await this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`);
-    this.#candidates[id] = fromHex(readFileSync(this.path(`coop${id}/descriptor`), 'utf8').match(/^[0-9a-f]+$/m)[0]);
+    this.#candidates[id] = candidateIn(this.path(`coop${id}`));
   }
 
   #configure(id, ...flags) {

@@ -6,7 +6,7 @@ import { beyondTheLimit, ofAll, ofOne } from './faults.js';
 const BLOWS = { ...ofAll, ...beyondTheLimit };
 
 /** Deals every card once before any comes again, so that a short run meets many kinds of fault. */
-function* deck(cards, random) {
+export function* deck(cards, random) {
   while (cards.length > 0) yield* random.shuffled(cards);
 }
 

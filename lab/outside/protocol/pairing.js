@@ -1,10 +1,11 @@
 // A pairing takes tens of milliseconds in JavaScript, so certificates are checked on threads of their own.
+import { availableParallelism } from 'node:os';
 import { Worker, isMainThread, parentPort } from 'node:worker_threads';
 import { bls12_381 } from '@noble/curves/bls12-381.js';
 import { fromHex } from './encoding.js';
 
 const CIPHERSUITE = 'BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_';
-const THREADS = 3;
+const THREADS = Math.max(3, Math.min(6, availableParallelism() - 2));
 
 const threads = [];
 

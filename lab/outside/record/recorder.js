@@ -15,6 +15,9 @@ const POLL_MILLIS = 250;
 /** While the network stands still, this many seconds' worth of actions pile up, and no more. */
 const BACKLOG_SECONDS = 10;
 const READS_PER_ACTION = 0.3;
+/** Fetching the whole order again is the recorder's own work, and grows with the run. This is a few minutes' worth. */
+const BLOCKS_PER_DEADLINE = 5_000;
+const WITNESSES_PER_BLOCK = 10;
 
 export class Recorder {
   #isLoading = false;
@@ -64,7 +67,10 @@ export class Recorder {
     await this.expect('a last action gets its receipt', crowd.probe().then(({ block }) => this.log.add('last', { block })));
     await this.expect('every node serves', Promise.all(client.nodes.map((node) => this.untilWell(node))));
     await Promise.all(client.nodes.flatMap((node) => crowd.members.map(({ account }) => client.read(node, 'accounts', account))));
-    await this.expect('the blocks are fetched again', this.#fetchBlocks(1, client.highest.height));
+    const { height } = client.highest;
+    for (let from = 1; from <= height; from += BLOCKS_PER_DEADLINE) {
+      await this.expect('the blocks are fetched again', this.#fetchBlocks(from, Math.min(from + BLOCKS_PER_DEADLINE - 1, height)));
+    }
   }
 
   async #load(movesPerSecond) {
@@ -96,7 +102,8 @@ export class Recorder {
 
   async #fetchBlocks(fromHeight, toHeight) {
     for (let height = fromHeight; height <= toHeight; ) {
-      const answers = await Promise.all(this.client.nodes.map((node) => this.client.blocks(node, height)));
+      const witnesses = this.#random.shuffled(this.client.nodes).slice(0, WITNESSES_PER_BLOCK);
+      const answers = await Promise.all(witnesses.map((node) => this.client.blocks(node, height)));
       const counts = answers.map(({ count }) => count).filter((count) => count > 0);
       height += counts.length > 0 ? Math.min(...counts) : 1;
     }
