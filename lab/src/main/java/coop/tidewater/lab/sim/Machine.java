@@ -37,6 +37,7 @@ final class Machine implements Clock {
     private @Nullable Backup backup;
     private boolean diskIsOriginal = true;
     private boolean wasRestoredSilently;
+    private boolean hasForkedUnawares;
     private Middleman middleman = Middleman.NONE;
     private Middleman courier = Middleman.NONE;
     private Seat seat;
@@ -158,9 +159,14 @@ final class Machine implements Clock {
                         .filter(peer -> peer != this && peer.process != null && peer.reasonsToBeFrozen == 0)
                         .noneMatch(peer -> peer.conduct.hasLoggedThrough(event));
         if (isUnaware) {
+            hasForkedUnawares = true;
             corrupt(Middleman.NONE);
         }
         return isUnaware;
+    }
+
+    boolean hasForkedUnawares() {
+        return hasForkedUnawares;
     }
 
     /** Only while it is down. */

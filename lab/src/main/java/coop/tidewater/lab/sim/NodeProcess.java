@@ -220,7 +220,11 @@ final class NodeProcess implements Effects, Port.Listener {
     public void log(Event event) {
         machine.courier().logged(event);
         machine.middleman().logged(event);
-        scribe.append(event, notary.hasJustSigned(event));
+        boolean isOwn = notary.hasJustSigned(event);
+        if (isOwn) {
+            world.referee().signed(machine.id(), roster, event.round());
+        }
+        scribe.append(event, isOwn);
     }
 
     @Override

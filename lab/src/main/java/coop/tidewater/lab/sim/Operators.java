@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.roster.Roster;
@@ -48,10 +49,11 @@ final class Operators {
                 .map(Machine::books)
                 .filter(books -> books.hasState() && books.certified().position() >= position)
                 .max(Comparator.comparingLong(books -> books.certified().height()))
-                .ifPresent(books -> further(motion, books.governance()));
+                .ifPresent(books -> further(motion, books));
     }
 
-    private void further(Membership.Motion motion, Governance governance) {
+    private void further(Membership.Motion motion, Books books) {
+        Governance governance = books.governance();
         if (candidate == null) {
             candidate = CheapNotary.newKeysFor(motion.node(), ++keysMade);
         }
@@ -75,14 +77,14 @@ final class Operators {
             motions.remove();
             candidate = null;
         } else {
-            vote(change, governance);
+            vote(change, governance, books.certified().timeMillis());
         }
     }
 
-    private void vote(Change change, Governance governance) {
+    private void vote(Change change, Governance governance, long ledgerMillis) {
         List<Seat> seats = governance.roster().seats();
         Optional<Proposal> proposal = governance.proposals().stream()
-                .filter(open -> open.change().equals(change))
+                .filter(open -> open.change().equals(change) && open.isOpenAt(ledgerMillis))
                 .findFirst();
         if (proposal.isEmpty()) {
             sign(seats.getFirst(), new Operation.Propose(change), governance);

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,15 @@ final class Referee {
     /** No one node need hold them all. */
     private final Map<Long, Block> certified = new ConcurrentHashMap<>();
 
-    /** While no supermajority is together, the highest round that an event may have. */
-    private long roundLimit = Long.MAX_VALUE;
+    private final Stalls stalls;
+
+    Referee(int nodes) {
+        stalls = new Stalls(nodes);
+    }
+
+    Stalls stalls() {
+        return stalls;
+    }
 
     void broken(Promise promise, String how) {
         findings.add(promise, how);
@@ -63,18 +71,12 @@ final class Referee {
         }
     }
 
-    /**
-     * A trouble has begun or ended. A group that is no supermajority may finish the round that it has witnesses for, but
-     * can never get past the next.
-     */
-    void regrouped(boolean hasSupermajority, long highestRound) {
-        sawRound(highestRound);
-        roundLimit = hasSupermajority ? Long.MAX_VALUE : highestRound + 1;
-    }
-
-    void sawRound(long highestRound) {
-        if (highestRound > roundLimit) {
-            broken(Promise.P5, "round " + highestRound + " was reached without a supermajority");
+    void signed(int node, Roster roster, long round) {
+        if (!stalls.allows(roster, round)) {
+            broken(
+                    Promise.P5,
+                    "node %d reached round %d of epoch %d without a supermajority"
+                            .formatted(node, round, roster.epoch()));
         }
     }
 }

@@ -27,6 +27,12 @@ record Result(
         world.crowds().forEach(crowd -> waits.add(crowd.waits()));
         var counts = new Counts();
         world.honestMachines().forEach(machine -> counts.add(machine.counts()));
+        counts.add(
+                "events_in_stalls_after_a_change_of_roster",
+                world.referee().stalls().eventsJudgedInLaterEpochs());
+        counts.add(
+                "forks_after_an_undeclared_old_disk",
+                world.machines().stream().filter(Machine::hasForkedUnawares).count());
         return new Result(
                 world.plan().seed(),
                 world.referee().violations(),

@@ -36,6 +36,7 @@ public final class SimCommand implements Callable<Integer> {
     private static final int MIN_NODES = 4;
     private static final int SCENARIO_NODES = 300;
     private static final int RANDOM_SEEDS = 100;
+    private static final int SEEDS_BETWEEN_NEWS = 1_000;
 
     private static final String LINKS =
             "Links queue and serialise at each end, counting 4 bytes of framing, TLS records,"
@@ -158,7 +159,10 @@ public final class SimCommand implements Callable<Integer> {
         Result result = isVerbose
                 ? Simulation.run(plan, runThreads, second -> say(second.toString()))
                 : Simulation.run(plan, runThreads);
-        summary.add(result);
+        int done = summary.add(result);
+        if (done % SEEDS_BETWEEN_NEWS == 0) {
+            say("%d seeds done, %d failed".formatted(done, summary.failedSeeds().size()));
+        }
         if (!result.passed()) {
             var text = new StringBuilder(
                     "seed %d FAILED at %.1f s%n".formatted(plan.seed(), Micros.toSeconds(result.simulatedMicros())));

@@ -4,7 +4,6 @@ import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.node.core.Progress;
-import coop.tidewater.protocol.roster.Roster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -87,7 +86,6 @@ final class Simulation {
                 cues.pollFirstEntry().getValue().forEach(Runnable::run);
             }
             scheduler.runUntil(lookMicros);
-            world.referee().sawRound(foundersRound());
             operators.meet(lookMicros);
             chronicle.look(lookMicros);
         }
@@ -121,16 +119,7 @@ final class Simulation {
 
     private void regroup(Consumer<World> change) {
         change.accept(world);
-        boolean hasSupermajority = world.network().largestGroup() >= Roster.supermajority(plan.nodes());
-        world.referee().regrouped(hasSupermajority, foundersRound());
-    }
-
-    /** The highest round while every node has a seat in the first roster. After that, groups cannot simply be counted. */
-    private long foundersRound() {
-        boolean isFirstRoster = plan.membership().founders() == plan.nodes()
-                && world.machines().stream()
-                        .allMatch(machine -> machine.conduct().epoch() == 0);
-        return isFirstRoster ? world.highestRound() : -1;
+        world.referee().stalls().regrouped(world.network().groups());
     }
 
     private boolean isSound() {

@@ -3,8 +3,11 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,11 +19,13 @@ final class Summary {
     private final Spread healthyEntryWaits = new Spread();
     private final Counts counts = new Counts();
     private final Counts seedsWithCount = new Counts();
+    private final Map<RarePath, Integer> seedsByRarePath = new EnumMap<>(RarePath.class);
     private int seeds;
     private int maxEventsHeld;
     private long simulatedMicros;
 
-    synchronized void add(Result result) {
+    /** Returns how many seeds that makes. */
+    synchronized int add(Result result) {
         seeds++;
         if (!result.passed()) {
             failedSeeds.add(result.seed());
@@ -30,8 +35,12 @@ final class Summary {
         healthyEntryWaits.add(result.healthyEntryWaits());
         counts.add(result.counts());
         result.counts().byName().forEach((name, count) -> seedsWithCount.add(name, Long.signum(count)));
+        for (RarePath path : RarePath.values()) {
+            seedsByRarePath.merge(path, path.ranIn(result.counts()) ? 1 : 0, Integer::sum);
+        }
         maxEventsHeld = Math.max(maxEventsHeld, result.maxEventsHeld());
         simulatedMicros += result.simulatedMicros();
+        return seeds;
     }
 
     synchronized List<Long> failedSeeds() {
@@ -61,6 +70,8 @@ final class Summary {
         counts.byName().forEach(json.putObject("counts")::put);
         if (seeds > 1) {
             seedsWithCount.byName().forEach(json.putObject("seeds_with_count")::put);
+            ObjectNode rarePaths = json.putObject("seeds_by_rare_path");
+            seedsByRarePath.forEach((path, count) -> rarePaths.put(path.name().toLowerCase(Locale.ROOT), count));
         }
         return json;
     }

@@ -21,7 +21,7 @@ final class World {
     private final Genesis genesis;
     private final Settings settings;
     private final Network network;
-    private final Referee referee = new Referee();
+    private final Referee referee;
     private final Verdicts verdicts;
     private final List<Draws> draws;
     private final List<Machine> machines = new ArrayList<>();
@@ -29,6 +29,7 @@ final class World {
 
     World(Plan plan, Scheduler scheduler) {
         this.plan = plan;
+        referee = new Referee(plan.nodes());
         foundation = Foundation.of(plan);
         genesis = foundation.genesis();
         verdicts = new Verdicts(genesis.hash());

@@ -96,7 +96,7 @@ final class Link {
         long flightMicros = flightMicros();
         long stallMicros =
                 Tcp.stallMicros(letter.sizeBytes(), port.conditions().loss(), flightMicros + oneWayMicros, port.random);
-        post(port.upload(letter) + flightMicros + stallMicros, new Delivery(letter));
+        port.upload(letter, leftMicros -> post(leftMicros + flightMicros + stallMicros, new Delivery(letter)));
     }
 
     private void post(long arrivalMicros, Task arrival) {
@@ -183,7 +183,7 @@ final class Link {
                 farEnd.receive(letter);
             } else if (remote.agenda.nowMicros() <= lostAfterMicros) {
                 hasCrossed = true;
-                remote.agenda.at(remote.download(letter), this);
+                remote.download(letter, inMicros -> remote.agenda.at(inMicros, this));
             }
         }
     }

@@ -42,25 +42,27 @@ public final class Network {
         senders.forEach(from -> receivers.forEach(to -> cuts[from][to]--));
     }
 
-    /** The size of the largest group of awake nodes that are joined by any path, even one that works one way only. */
-    public int largestGroup() {
-        var seen = new BitSet();
-        int largest = 0;
-        for (int first = 0; first < size(); first = seen.nextClearBit(first)) {
-            seen.set(first);
-            var group = new ArrayList<>(List.of(first));
-            for (int member = 0; member < group.size() && port(first).isAwake(); member++) {
-                int node = group.get(member);
-                for (int other = seen.nextClearBit(0); other < size(); other = seen.nextClearBit(other + 1)) {
-                    if (port(other).isAwake() && !(isCut(node, other) && isCut(other, node))) {
-                        seen.set(other);
-                        group.add(other);
-                    }
-                }
-            }
-            largest = Math.max(largest, group.size());
+    /** The groups of awake nodes that are joined by any path, even one that works one way only. */
+    public List<BitSet> groups() {
+        var groups = new ArrayList<BitSet>();
+        var ungrouped = new BitSet();
+        ports.stream().filter(Port::isAwake).forEach(port -> ungrouped.set(port.node));
+        while (!ungrouped.isEmpty()) {
+            var group = new BitSet();
+            gather(ungrouped.nextSetBit(0), ungrouped, group);
+            groups.add(group);
         }
-        return largest;
+        return groups;
+    }
+
+    private void gather(int node, BitSet ungrouped, BitSet group) {
+        ungrouped.clear(node);
+        group.set(node);
+        for (int other = ungrouped.nextSetBit(0); other >= 0; other = ungrouped.nextSetBit(other + 1)) {
+            if (!(isCut(node, other) && isCut(other, node))) {
+                gather(other, ungrouped, group);
+            }
+        }
     }
 
     boolean isCut(int from, int to) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ public final class Port {
     final int node;
     final Agenda agenda;
     final RandomGenerator random;
-    private final Lane uplink = new Lane();
-    private final Lane downlink = new Lane();
+    private final Lane uplink;
+    private final Lane downlink;
     private final @Nullable Link[] links;
     private final Encoder scratch = new Encoder();
     private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
@@ -42,6 +43,8 @@ public final class Port {
         this.random = random;
         this.links = new Link[network.size()];
         this.conditions = network.topology().access();
+        this.uplink = new Lane(agenda, () -> conditions.megabitsUp());
+        this.downlink = new Lane(agenda, () -> conditions.megabitsDown());
     }
 
     public void open(Listener process) {
@@ -114,17 +117,16 @@ public final class Port {
         }
     }
 
-    /** When the letter will have left. */
-    long upload(Letter letter) {
-        downlink.cross(Tcp.acknowledgementBytes(letter), conditions.megabitsDown(), agenda.nowMicros());
-        return uplink.cross(Tcp.wireBytes(letter), conditions.megabitsUp(), agenda.nowMicros());
+    void upload(Letter letter, LongConsumer leavesAt) {
+        downlink.cross(Tcp.acknowledgementBytes(letter), _ -> {});
+        uplink.cross(Tcp.wireBytes(letter), leavesAt);
     }
 
-    /** When the letter, which has reached this port, will have come in. */
-    long download(Letter letter) {
+    /** The letter has reached this port. */
+    void download(Letter letter, LongConsumer comesInAt) {
         messageBytesIn.computeIfAbsent(letter.sent().getClass(), _ -> new long[1])[0] += letter.sizeBytes();
-        uplink.cross(Tcp.acknowledgementBytes(letter), conditions.megabitsUp(), agenda.nowMicros());
-        return downlink.cross(Tcp.wireBytes(letter), conditions.megabitsDown(), agenda.nowMicros());
+        uplink.cross(Tcp.acknowledgementBytes(letter), _ -> {});
+        downlink.cross(Tcp.wireBytes(letter), comesInAt);
     }
 
     void deliver(Link link, Letter letter) {

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinksTest {
     private static final int ONE_WAY_MICROS = 10_000;
@@ -74,6 +76,19 @@ class LinksTest {
         int wireBytes = 10_005 + 26 + 7 * 52;
         assertThat(ports.getFirst().uplink().bytes()).isEqualTo(100L * wireBytes);
         assertThat(arrivalMicros.getLast()).isEqualTo(Micros.ofSeconds(1) + 101L * wireBytes + ONE_WAY_MICROS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 200, 10000", "1, 200, 10000", "0, 1, 17000"})
+    void whatWaitsInAThinLinkSpeedsUpWhenItHeals(int thinNode, int count, int bytes) {
+        connect(Conditions.TARGET.withLoss(0));
+        ports.get(thinNode).setConditions(new Conditions(0, 0, 0.01, 0.01));
+        send(count, bytes);
+        passSeconds(3);
+        assertThat(numbers).isEmpty();
+        ports.get(thinNode).setConditions(Conditions.TARGET);
+        passSeconds(2);
+        assertThat(numbers).hasSize(count).isSorted();
     }
 
     @Test

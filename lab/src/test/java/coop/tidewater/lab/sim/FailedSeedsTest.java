@@ -1,0 +1,29 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+/** Seeds that once failed. A seed's plan stays, but its run changes with the code, so each cause has a test of its own too. */
+class FailedSeedsTest {
+    private static void passes(long seed) {
+        assertThat(Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1).violations())
+                .isEmpty();
+    }
+
+    @Test
+    void seed100049AProposalLapsesBecauseTheClocksJump() {
+        passes(100_049);
+    }
+
+    @Test
+    void seed100750AFloodOfPullsFillsAThinUplink() {
+        passes(100_750);
+    }
+
+    @Test
+    void seed107580AFloodOfParcelsFillsAThinDownlink() {
+        passes(107_580);
+    }
+}
