@@ -55,7 +55,7 @@ export function openBody(encoded, header) {
   const leaves = actions.map(({ action, outcome }) => leaf(join(fromHex(sha256(action)), outcome.encoded)));
   demand(leaves.length === header.actionCount && rootOf(leaves) === header.actionsRoot, 'the actions are not those of the header');
   return {
-    accused: evidence.map(({ event }) => event.creator),
+    accused: evidence.map(({ accused, event }) => accused ?? event.creator),
     actions: actions.map(({ action, outcome }) => [action.toString('base64'), outcome.verdict, outcome.created]),
   };
 }

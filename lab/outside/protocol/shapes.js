@@ -68,7 +68,7 @@ const signedEvent = (r) => ({
 
 const evidence = (r) =>
   oneOf(r, {
-    1: () => ({ mark: r.octet(), event: signedEvent(r), twin: signedEvent(r) }),
+    1: () => ({ mark: r.octet(), epoch: r.varint(), accused: r.varint(), event: signedEvent(r), twin: signedEvent(r) }),
     2: () => ({ event: r.withBytes(signedEvent), payload: r.bytes() }),
   });
 

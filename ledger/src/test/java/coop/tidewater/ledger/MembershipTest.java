@@ -257,6 +257,19 @@ class MembershipTest {
     }
 
     @Test
+    void aForkOfAnEarlierEpochConvictsItsSignerAndNobodyElse() {
+        Roster before = ledger.roster();
+        ForkProof fork = forkOf(6);
+        enact(approved(new Change.Remove(0)));
+        Roster after = ledger.roster();
+
+        town.order(ledger, 1, fork.carriedOver(before, after).orElseThrow().toItem());
+        town.order(ledger, 2, new ForkProof(after.epoch(), after.creatorOf(3), fork.one(), fork.other()).toItem());
+
+        assertThat(convicted()).as("the forker, and the slanderer").containsExactly(6, 2);
+    }
+
+    @Test
     void anHonestNodeCannotBeFramed() {
         Roster roster = ledger.roster();
         Hash network = town.genesis.hash();

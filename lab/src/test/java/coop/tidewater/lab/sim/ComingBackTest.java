@@ -6,6 +6,7 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
 import coop.tidewater.protocol.event.EventRef;
@@ -90,6 +91,38 @@ class ComingBackTest {
         assertThat(result.violations()).isEmpty();
         assertThat(eventsSentBack).isPositive();
         assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+    }
+
+    /** The rest are no supermajority, so the node has every block, and still cannot get past its former self. */
+    @Test
+    void aNodeThatLostItsDiskDoesNotSayThatItServesUntilItMaySign() {
+        var seen = new ArrayList<Progress>();
+        Result result = script.during(3, 12, new Trouble.Pause(List.of(1, 2)))
+                .during(4, 4.1, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                .during(11, 18, new Glance(RETURNER, seen))
+                .run(18);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(seen.getFirst().certifiedHeight()).isEqualTo(seen.getFirst().networkHeight());
+        assertThat(seen).extracting(Progress::isCurrent).containsExactly(false, true);
+    }
+
+    /** No trouble at all: it notes where a node stands as it begins and ends. */
+    private record Glance(int node, List<Progress> seen) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            seen.add(world.machines().get(node).progress().orElseThrow());
+        }
+
+        @Override
+        public void end(World world) {
+            begin(world);
+        }
     }
 
     @Test

@@ -13,9 +13,11 @@ import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,48 @@ class LiarsTest {
                 .isEqualTo(6);
         forked.during(4, 10, new Trouble.Lie(List.of(5), "deaf", _ -> deaf));
         assertThat(kept(forked.run(10)).counts().of(Mark.ACCOMPLICES_SHUNNED)).isPositive();
+    }
+
+    /** Node 6 forks once, so late in the epoch that no proof can be ordered in it. Its index is another in the next. */
+    @Test
+    void aProofOfAForkThatMissesItsEpochIsOrderedInTheNext() {
+        var lastMillis = new AtomicLong();
+        Function<Insider, Middleman> timer = insider -> new Middleman() {
+            @Override
+            public void logged(Event event) {
+                if (event.epoch() == 0) {
+                    lastMillis.set(insider.clock().nowMillis());
+                }
+            }
+        };
+        Function<Insider, Middleman> forker = insider -> new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, message);
+                if (insider.clock().nowMillis() > lastMillis.get() - 250
+                        && message instanceof Sketch sketch
+                        && sketch.epoch() == 0
+                        && insider.isOwn(sketch.ref())) {
+                    links.pass(peer, Sketch.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                }
+            }
+        };
+        Counts without = whileNode0Leaves(timer);
+        Counts with = whileNode0Leaves(forker);
+
+        assertThat(with.of(Mark.FORKERS_FOUND)).isPositive();
+        assertThat(with.of(Mark.EPOCHS_ENTERED))
+                .as("the five that stay saw the forker suspended")
+                .isEqualTo(without.of(Mark.EPOCHS_ENTERED) + 5);
+    }
+
+    private static Counts whileNode0Leaves(Function<Insider, Middleman> node6) {
+        return kept(new Script(7)
+                        .moving(3, Membership.Kind.REMOVE, 0)
+                        .during(1, 2, new Trouble.Lie(List.of(0), "not expected back", _ -> Middleman.NONE))
+                        .during(1, 12, new Trouble.Lie(List.of(6), node6))
+                        .run(12))
+                .counts();
     }
 
     @Test

@@ -121,6 +121,16 @@ final class Epoch implements Intake.Listener {
         return gate.isPassed();
     }
 
+    /** Whether this node has a seat that it could not fill, however much it were needed. */
+    boolean isBarredFromSigning() {
+        return isSeated() && !gate.mayBeCountedOn();
+    }
+
+    /** The earlier epoch may have ended before its proofs of forks were ordered. */
+    void inheritFrom(Epoch earlier) {
+        forkers.inheritFrom(earlier.forkers);
+    }
+
     boolean wasAuthoringBy(long round) {
         return gate.wasPassedBy(round);
     }

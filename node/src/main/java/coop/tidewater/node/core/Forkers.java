@@ -40,6 +40,10 @@ final class Forkers {
     private final Tips tips;
     private final Cargo cargo;
     private final Map<Integer, Case> cases = new HashMap<>();
+
+    /** By creator, of this epoch's forks and of earlier ones. */
+    private final Map<Integer, ForkProof> proofs = new HashMap<>();
+
     private final PriorityQueue<Accusation> accusations =
             new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
 
@@ -54,11 +58,24 @@ final class Forkers {
     /** The proof must hold: one that did not would count as a forgery of this node's. */
     void caught(ForkProof proof) {
         long now = context.nowMillis();
-        long turn = Math.floorMod(roster.creatorOf(context.self()) - proof.creator() - 1, roster.size());
         tips.caughtForking(proof.creator(), now);
         cases.put(proof.creator(), new Case(proof, graph.highestRound(), new HashMap<>()));
-        accusations.add(new Accusation(proof, now + turn * ACCUSATION_TURN_MILLIS));
+        accuse(proof);
         context.tally().add(Tally.Mark.FORKERS_FOUND);
+    }
+
+    /** A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. */
+    void inheritFrom(Forkers earlier) {
+        earlier.proofs
+                .values()
+                .forEach(proof -> proof.carriedOver(earlier.roster, roster).ifPresent(this::accuse));
+    }
+
+    private void accuse(ForkProof proof) {
+        if (proofs.putIfAbsent(proof.creator(), proof) == null) {
+            long turn = Math.floorMod(roster.creatorOf(context.self()) - proof.creator() - 1, roster.size());
+            accusations.add(new Accusation(proof, context.nowMillis() + turn * ACCUSATION_TURN_MILLIS));
+        }
     }
 
     /** Answers an event that names forkers with one proof at most, so that it cannot cost more than it took to send. */

@@ -61,6 +61,15 @@ final class Gate {
         return passedRound != UNKNOWN;
     }
 
+    /** Whether the network could count on this node if it were needed. Until then it is one of the faulty. */
+    boolean mayBeCountedOn() {
+        return isPassed() || mayContinueFromDisk();
+    }
+
+    private boolean mayContinueFromDisk() {
+        return diskIsOriginal && !somebodyHoldsNewer;
+    }
+
     void answered(int peer, Message.Status status) {
         if (isPassed() || roster.creatorOf(peer) < 0) {
             return;
@@ -98,7 +107,7 @@ final class Gate {
             return true;
         }
         boolean isAhead = round >= safeRound();
-        if (isAhead || (hasStoodStill() && diskIsOriginal && !somebodyHoldsNewer)) {
+        if (isAhead || (hasStoodStill() && mayContinueFromDisk())) {
             context.tally().add(isAhead ? Mark.STARTS_AHEAD : Mark.STARTS_FROM_DISK);
             passedRound = round;
         }

@@ -6,7 +6,8 @@ import java.util.Optional;
  * Where a replica stands, for status pages and metrics.
  *
  * @param networkHeight a certified height that at least one honest peer has reached
- * @param isCurrent whether the node has heard from enough peers, and is close enough to them, to answer reads
+ * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
+ *     sign if they needed it
  * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
  */
 public record Progress(

@@ -157,7 +157,7 @@ public final class Replica {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
-        if (!catchUp.isCurrent() || catchUp.lagMillis() > MAX_LAG_MILLIS) {
+        if (!isCurrent() || catchUp.lagMillis() > MAX_LAG_MILLIS) {
             return context.peers().reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
         }
         long quietMillis = context.nowMillis() - Math.max(epoch.advancedMillis(), chain.certifiedMillis());
@@ -236,7 +236,9 @@ public final class Replica {
         diskIsOriginal |= epoch.hasPassedItsGate();
         BlockHeader last = chain.certified();
         boolean sawItEnd = last.endsEpoch() && last.epoch() == epoch.roster().epoch();
-        epoch = begin(chain.roster(), sawItEnd && epoch.wasAuthoringBy(last.round()));
+        Epoch ended = epoch;
+        epoch = begin(chain.roster(), sawItEnd && ended.wasAuthoringBy(last.round()));
+        epoch.inheritFrom(ended);
         earlySketches.handOver(epoch::receive);
         context.peers().seated().forEach(peer -> epoch.greet(peer.id));
     }
@@ -247,6 +249,11 @@ public final class Replica {
                 logged.stream().filter(event -> event.epoch() == roster.epoch()).toList();
         logged.removeIf(event -> event.epoch() <= roster.epoch());
         return new Epoch(context, roster, chain, outbox, events, diskIsOriginal, sawItBegin);
+    }
+
+    /** Whoever sees a node answer takes it to be back, and may stop the next. So it answers only once it could sign. */
+    private boolean isCurrent() {
+        return catchUp.isCurrent() && !epoch.isBarredFromSigning();
     }
 
     public Progress progress() {
@@ -267,7 +274,7 @@ public final class Replica {
                 epoch.eventsWaiting(),
                 outbox.sizeBytes(),
                 epoch.isSeated(),
-                catchUp.isCurrent(),
+                isCurrent(),
                 waitingFor);
     }
 

@@ -6,26 +6,39 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 
-/** Two different events that one creator signed for one slot of one epoch. */
-public record ForkProof(SignedHeader one, SignedHeader other) {
+/**
+ * Two different events that one key signed for one slot of one epoch. They may be of an earlier epoch than the roster
+ * that the key is looked up in, so a proof that misses its epoch can be ordered in the next.
+ *
+ * @param epoch whose roster holds the accused
+ * @param creator the index of the accused in that roster
+ */
+public record ForkProof(long epoch, int creator, SignedHeader one, SignedHeader other) {
     /** The first byte of an {@link Item} that is a fork proof. An action starts with its version, which is lower. */
     public static final int ITEM_KIND = 0xF0;
 
-    public long epoch() {
-        return one.header().epoch();
+    /** For the epoch in which the fork was made. */
+    public ForkProof(SignedHeader one, SignedHeader other) {
+        this(one.header().epoch(), one.header().slot().creator(), one, other);
     }
 
-    public int creator() {
-        return one.header().slot().creator();
+    /** The same proof for a later roster, if the key that it holds against still has its seat there. */
+    public Optional<ForkProof> carriedOver(Roster from, Roster to) {
+        Seat accused = from.seat(creator);
+        int index = to.creatorOf(accused.id());
+        return index >= 0 && to.seat(index).nodeKey().equals(accused.nodeKey())
+                ? Optional.of(new ForkProof(to.epoch(), index, one, other))
+                : Optional.empty();
     }
 
-    /** Whether the two headers compete for one slot under this roster, whoever signed them. */
+    /** Whether it accuses a seat of this roster, and the two headers compete for one slot, whoever signed them. */
     public boolean conflictsIn(Roster roster) {
-        return epoch() == roster.epoch()
-                && other.header().epoch() == roster.epoch()
-                && creator() < roster.size()
+        return epoch == roster.epoch()
+                && creator < roster.size()
+                && one.header().epoch() == other.header().epoch()
                 && one.header().slot().equals(other.header().slot())
                 && !one.header().equals(other.header());
     }
@@ -36,8 +49,8 @@ public record ForkProof(SignedHeader one, SignedHeader other) {
 
     public boolean holds(Roster roster, BiPredicate<Seat, SignedHeader> hasSigned) {
         return conflictsIn(roster)
-                && hasSigned.test(roster.seat(creator()), one)
-                && hasSigned.test(roster.seat(creator()), other);
+                && hasSigned.test(roster.seat(creator), one)
+                && hasSigned.test(roster.seat(creator), other);
     }
 
     public static boolean isOne(Item item) {
@@ -52,11 +65,12 @@ public record ForkProof(SignedHeader one, SignedHeader other) {
 
     public static ForkProof decode(Decoder in) {
         MalformedException.require(in.octet() == ITEM_KIND, "not a fork proof");
-        return new ForkProof(SignedHeader.decode(in), SignedHeader.decode(in));
+        return new ForkProof(
+                in.varint(), in.varint(Roster.MAX_SEATS), SignedHeader.decode(in), SignedHeader.decode(in));
     }
 
     public void encode(Encoder out) {
-        one.encode(out.octet(ITEM_KIND));
+        one.encode(out.octet(ITEM_KIND).varint(epoch).varint(creator));
         other.encode(out);
     }
 }

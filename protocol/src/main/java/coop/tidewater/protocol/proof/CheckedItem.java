@@ -21,7 +21,7 @@ public sealed interface CheckedItem {
 
     record ProvenFork(ForkProof proof) implements CheckedItem {}
 
-    /** A fork proof about another epoch. An honest node may carry one over the seam; it is ignored. */
+    /** A fork proof for another epoch's roster. An honest node may carry one over the seam; it is ignored. */
     record Outdated() implements CheckedItem {}
 
     /** Malformed, or with a signature that does not hold. It convicts the creator of the event that holds it. */
