@@ -63,9 +63,9 @@ class CoinRoundTest {
         assertThat(verdicts).as("the same shape of graph, with other hashes").containsExactlyInAnyOrder(true, false);
     }
 
-    /** Case 1: a liar signs a coin-round witness twice, and shows different signatures to different nodes. */
+    /** A liar signs a coin-round witness twice, and shows different signatures to different nodes. */
     @Test
-    void signingAWitnessTwiceDoesNotGiveTwoCoins() {
+    void case1SigningAWitnessTwiceDoesNotGiveTwoCoins() {
         Script script = splitVote(10, 60);
         assertThat(script.ordered).isNotEmpty();
         var random = new Random(1);
