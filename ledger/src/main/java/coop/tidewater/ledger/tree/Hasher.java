@@ -3,6 +3,7 @@ package coop.tidewater.ledger.tree;
 import coop.tidewater.protocol.crypto.Hash;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 
 /** The two hashes of {@link Merkle}, from array to array, without garbage. */
 final class Hasher {
@@ -10,19 +11,22 @@ final class Hasher {
     private static final byte NODE_PREFIX = 1;
 
     private final MessageDigest digest = Hash.newDigest();
+    private final byte[] prefixedPair = Arrays.copyOf(new byte[] {NODE_PREFIX}, 1 + 2 * Hash.BYTES);
 
     void leaf(byte[] input, int offset, int length, byte[] output, int outputOffset) {
-        hash(LEAF_PREFIX, input, offset, length, output, outputOffset);
+        digest.update(LEAF_PREFIX);
+        digest.update(input, offset, length);
+        finish(output, outputOffset);
     }
 
     /** The children lie side by side. */
     void node(byte[] children, int offset, byte[] output, int outputOffset) {
-        hash(NODE_PREFIX, children, offset, 2 * Hash.BYTES, output, outputOffset);
+        System.arraycopy(children, offset, prefixedPair, 1, 2 * Hash.BYTES);
+        digest.update(prefixedPair);
+        finish(output, outputOffset);
     }
 
-    private void hash(byte prefix, byte[] input, int offset, int length, byte[] output, int outputOffset) {
-        digest.update(prefix);
-        digest.update(input, offset, length);
+    private void finish(byte[] output, int outputOffset) {
         try {
             digest.digest(output, outputOffset, Hash.BYTES);
         } catch (DigestException e) {

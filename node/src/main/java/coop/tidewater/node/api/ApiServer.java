@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.net.Gathering;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -24,6 +25,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,11 +47,14 @@ public final class ApiServer implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
     private static final int READER_THREADS = 4;
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+    private static final Duration GATHERING_PERIOD = Duration.ofMillis(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-    private final EventLoopGroup io =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("api-io", true), NioIoHandler.newFactory());
+    private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("api-io", true),
+            NioIoHandler.newFactory(SelectorProvider.provider(), () -> new Gathering(GATHERING_PERIOD)));
     private final ScheduledExecutorService deskThread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("api-desk", true));
     private final ExecutorService readers =

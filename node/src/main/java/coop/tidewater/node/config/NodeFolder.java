@@ -3,6 +3,7 @@ package coop.tidewater.node.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,13 @@ public record NodeFolder(Path path) {
     private static final String KEYS = "node.key";
     private static final String DATA = "data";
 
-    /** The collector that does not stop the node needs room, and a core, to work beside it. */
-    private static final int PAUSELESS_HEAP_MEGABYTES = 2048;
+    /** A node that is given this much is meant for load, and takes it at once. Smaller ones share a machine. */
+    private static final int LARGE_HEAP_MEGABYTES = 2048;
 
-    private static final int PAUSELESS_CORES = 4;
+    /** A larger young generation costs less processor time, and makes longer pauses: journal 180. */
+    private static final int HEAP_PER_YOUNG = 4;
+
+    private static final int SMALL_START_MEGABYTES = 256;
 
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
@@ -70,24 +74,41 @@ public record NodeFolder(Path path) {
      * its threads, and the JVM its own, by {@code cores}.
      */
     public List<String> command(int heapMegabytes, int cores) {
-        return List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xms" + Math.min(heapMegabytes, 256) + "m",
-                "-Xmx" + heapMegabytes + "m",
+        var command = new ArrayList<String>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(heapOptions(heapMegabytes));
+        command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
-                heapMegabytes >= PAUSELESS_HEAP_MEGABYTES && cores >= PAUSELESS_CORES ? "-XX:+UseZGC" : "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=50",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.netty.leakDetection.level=disabled",
                 "-Djava.io.tmpdir=" + scratch(),
                 "-Dcommons.parent=" + ProcessHandle.current().pid(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 "coop.tidewater.node.NodeProcess",
-                configFile().toString());
+                configFile().toString()));
+        return command;
+    }
+
+    /** What survives one collection is mostly the graph, which outlives the next few too: so it is copied only once. */
+    private static List<String> heapOptions(int heapMegabytes) {
+        var options = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmx" + heapMegabytes + "m"));
+        if (heapMegabytes < LARGE_HEAP_MEGABYTES) {
+            options.add("-Xms" + Math.min(heapMegabytes, SMALL_START_MEGABYTES) + "m");
+            options.add("-XX:MaxGCPauseMillis=50");
+            return options;
+        }
+        options.add("-Xms" + heapMegabytes + "m");
+        options.add("-Xmn" + heapMegabytes / HEAP_PER_YOUNG + "m");
+        options.add("-XX:MaxTenuringThreshold=0");
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        return options;
     }
 
     /** Starts {@link #command}, with its output appended to {@link #outputFile}. */

@@ -108,12 +108,12 @@ public final class Sketch implements Message {
     /** The event, if these are the parents that its creator signed. */
     @Nullable
     Event complete(EventRef[] parents) {
-        List<EventRef> list = Arrays.asList(parents);
         if (event != null) {
             return isSame(event.parents(), parents) ? event : null;
         }
+        List<EventRef> list = List.of(parents);
         return Event.fingerprintOf(list).equals(fingerprint)
-                ? new Event(ref, signed.header(), signed.signature(), List.copyOf(list), payload)
+                ? new Event(ref, signed.header(), signed.signature(), list, payload)
                 : null;
     }
 

@@ -9,9 +9,8 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The events that one segment has mentioned so far. A parent is spelled out the first time, and after that is the
@@ -20,8 +19,15 @@ import java.util.Map;
 final class Dictionary {
     private static final int SPELLED_OUT = 0;
 
+    /** Parents are nearly always among their creators' last few events. One that is not found is spelled out again. */
+    private static final int REMEMBERED_PER_CREATOR = 16;
+
+    private static final int USUAL_EVENTS_PER_ROUND = 4;
+
     private final List<EventRef> mentioned = new ArrayList<>();
-    private final Map<EventRef, Integer> places = new HashMap<>();
+
+    /** Where in that list to look for a slot. It is asked 800,000 times a second, so it is no hash table. */
+    private int[] places = {};
 
     void write(Event event, Encoder out) {
         event.slot().encode(out.varint(event.epoch()));
@@ -42,11 +48,11 @@ final class Dictionary {
     }
 
     private void writeParent(EventRef parent, Encoder out) {
-        Integer place = places.get(parent);
-        if (place == null) {
-            mention(parent).encode(out.varint(SPELLED_OUT));
+        int cell = cellOf(parent);
+        if (cell < places.length && parent.equals(mentioned.get(places[cell]))) {
+            out.varint(mentioned.size() - places[cell]);
         } else {
-            out.varint(mentioned.size() - place);
+            mention(parent).encode(out.varint(SPELLED_OUT));
         }
     }
 
@@ -56,8 +62,17 @@ final class Dictionary {
     }
 
     private EventRef mention(EventRef ref) {
-        places.put(ref, mentioned.size());
+        int cell = cellOf(ref);
+        if (cell >= places.length) {
+            places = Arrays.copyOf(places, 2 * cell + 1);
+        }
+        places[cell] = mentioned.size();
         mentioned.add(ref);
         return ref;
+    }
+
+    private static int cellOf(EventRef ref) {
+        long serial = ref.round() * USUAL_EVENTS_PER_ROUND + ref.index();
+        return ref.creator() * REMEMBERED_PER_CREATOR + Math.floorMod(serial, REMEMBERED_PER_CREATOR);
     }
 }

@@ -38,7 +38,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
+import java.nio.channels.spi.SelectorProvider;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +72,9 @@ public final class Mesh implements AutoCloseable {
 
     private static final int COMPLAINT_INTERVAL_SECONDS = 10;
 
+    /** Three milliseconds at 300 nodes, which get four messages in each. A small network's hops are too short to spare any. */
+    private static final Duration GATHERING_PER_SEAT = Duration.ofNanos(10_000);
+
     /** What may wait to be sent to each peer is an equal part of the first figure, within the other two. */
     private static final int QUEUED_BYTES_IN_ALL = 256 << 20;
 
@@ -95,10 +100,13 @@ public final class Mesh implements AutoCloseable {
     private final Traffic traffic = new Traffic();
     private final LongFrames longFrames = new LongFrames();
     private final PinnedTls tls;
+    private final Gathering gathering = new Gathering(Duration.ZERO);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory("links", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable()
+                    ? EpollIoHandler.newFactory(0, () -> gathering)
+                    : NioIoHandler.newFactory(SelectorProvider.provider(), () -> gathering));
     private final EventLoop loop = group.next();
     private final ExecutorService handshakes = occasionalThread("handshakes");
     private final ExecutorService nameLookups = occasionalThread("name-lookups");
@@ -207,6 +215,7 @@ public final class Mesh implements AutoCloseable {
             return;
         }
         roster = next;
+        gathering.setPeriod(GATHERING_PER_SEAT.multipliedBy(next.size()));
         bearings.countPeers(links.size());
         idsByKey = next.seats().stream()
                 .filter(seat -> seat.id() != config.id())

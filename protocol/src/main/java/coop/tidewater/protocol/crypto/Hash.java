@@ -52,7 +52,7 @@ public record Hash(long first, long second, long third, long fourth) implements 
     }
 
     public void encode(Encoder out) {
-        out.fixed64(first).fixed64(second).fixed64(third).fixed64(fourth);
+        out.fixed256(first, second, third, fourth);
     }
 
     public byte[] bytes() {

@@ -35,6 +35,18 @@ public record EventRef(long packedSlot, Hash hash) {
         hash.encode(out);
     }
 
+    /** A node keeps one instance for each event, so the hashes seldom have to be fetched. */
+    @Override
+    public boolean equals(Object other) {
+        return this == other
+                || (other instanceof EventRef ref && packedSlot == ref.packedSlot && hash.equals(ref.hash));
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(packedSlot) + hash.hashCode();
+    }
+
     @Override
     public String toString() {
         return slot() + "#" + hash.toString().substring(0, 6);

@@ -60,6 +60,19 @@ public final class Encoder {
         return this;
     }
 
+    /** Four at once, as for a hash: the graph writes a million of those a second. */
+    public Encoder fixed256(long first, long second, long third, long fourth) {
+        reserve(4 * Long.BYTES);
+        byte[] bytes = buffer;
+        int start = size;
+        BIG_ENDIAN_LONG.set(bytes, start, first);
+        BIG_ENDIAN_LONG.set(bytes, start + Long.BYTES, second);
+        BIG_ENDIAN_LONG.set(bytes, start + 2 * Long.BYTES, third);
+        BIG_ENDIAN_LONG.set(bytes, start + 3 * Long.BYTES, fourth);
+        size = start + 4 * Long.BYTES;
+        return this;
+    }
+
     /** Bytes whose length the reader already knows. */
     public Encoder raw(byte[] bytes) {
         return raw(bytes, 0, bytes.length);

@@ -1,0 +1,33 @@
+package coop.tidewater.node.net;
+
+import io.netty.channel.SelectStrategy;
+import io.netty.util.IntSupplier;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Lets an event loop's inputs gather for a moment. To wake for one message costs about as much as to handle it, and so
+ * does each thread that is woken in turn. A loop that was idle, or has no time to spare, does not wait at all.
+ */
+public final class Gathering implements SelectStrategy {
+    private volatile long periodNanos;
+    private long lastTurnNanos = System.nanoTime();
+
+    public Gathering(Duration period) {
+        setPeriod(period);
+    }
+
+    void setPeriod(Duration period) {
+        periodNanos = period.toNanos();
+    }
+
+    @Override
+    public int calculateStrategy(IntSupplier readyNow, boolean hasTasks) throws Exception {
+        if (!hasTasks) {
+            LockSupport.parkNanos(lastTurnNanos + periodNanos - System.nanoTime());
+            lastTurnNanos = System.nanoTime();
+        }
+        int ready = readyNow.get();
+        return hasTasks || ready > 0 ? ready : SELECT;
+    }
+}
