@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -81,7 +82,9 @@ public final class LedgerClient implements AutoCloseable {
      * applied as well.
      */
     public CompletableFuture<Receipt> submit(Action action) {
-        return attempt(node -> node.submit(action), true, Receipt::position);
+        var wasSent = new AtomicBoolean();
+        return attempt(
+                node -> wasSent.getAndSet(true) ? node.repeat(action) : node.submit(action), true, Receipt::position);
     }
 
     public CompletableFuture<Receipt> receipt(Hash actionId) {

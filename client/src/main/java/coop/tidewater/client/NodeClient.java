@@ -54,6 +54,11 @@ public final class NodeClient implements AutoCloseable {
         return ask(new Request.Submit(action.toItem()), response -> Checks.submitted(action, response));
     }
 
+    /** The same, for an action that other nodes may have too. It lets them merge their copies. */
+    public CompletableFuture<Receipt> repeat(Action action) {
+        return ask(new Request.Submit(action.toItem(), true), response -> Checks.submitted(action, response));
+    }
+
     /** The receipt of an action that was applied lately. */
     public CompletableFuture<Receipt> receipt(Hash actionId) {
         return ask(new Request.FetchReceipt(actionId), response -> Checks.receipt(actionId, response));

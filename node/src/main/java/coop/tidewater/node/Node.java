@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
 
         var registry = new PrometheusRegistry();
         int cores = Runtime.getRuntime().availableProcessors();
-        Executor checkers = threads.pool("signatures", Math.max(1, cores - 1), Thread.MIN_PRIORITY);
+        Executor checkers = threads.humblePool("signatures", Math.max(1, cores - 1));
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));

@@ -64,8 +64,8 @@ record RealEffects(
     }
 
     @Override
-    public void check(Event event, Roster roster) {
-        signatures.check(event, roster, () -> loop.post(replica -> replica.foundGood(event.ref())));
+    public void check(Event event, Roster roster, int rank) {
+        signatures.check(event, roster, rank, () -> loop.post(replica -> replica.foundGood(event.ref())));
     }
 
     @Override

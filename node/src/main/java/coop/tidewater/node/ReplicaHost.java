@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Submission;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -32,11 +33,11 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
     }
 
     @Override
-    public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+    public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
         loop.post(replica -> {
             var left = new ArrayList<Item>();
             for (Item action : actions) {
-                if (replica.submit(action) != Submission.TAKEN) {
+                if (replica.submit(action, manner) != Submission.TAKEN) {
                     left.add(action);
                 }
             }

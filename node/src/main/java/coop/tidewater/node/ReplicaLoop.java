@@ -27,6 +27,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final Threads threads;
     private final Clock clock;
     private final Tap tap;
+    private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
     private long progressDueMillis;
@@ -63,6 +64,7 @@ final class ReplicaLoop implements Mesh.Listener {
                 long dueMillis = replica.tick();
                 afterTick.run();
                 publishProgress(replica);
+                strain.reportIfDue(replica);
                 takeInputs(replica, dueMillis);
             }
         });
@@ -70,12 +72,14 @@ final class ReplicaLoop implements Mesh.Listener {
 
     private void takeInputs(Replica replica, long dueMillis) {
         Consumer<Replica> input;
+        long idleSinceNanos = System.nanoTime();
         try {
             if (inputs.isEmpty()) {
                 LockSupport.parkNanos(lastTakenNanos + GATHER_NANOS - System.nanoTime());
             }
             input = inputs.poll(Math.max(1, dueMillis - clock.nowMillis()), TimeUnit.MILLISECONDS);
             lastTakenNanos = System.nanoTime();
+            strain.idled(lastTakenNanos - idleSinceNanos);
         } catch (InterruptedException e) {
             throw new IllegalStateException("the replica was interrupted", e);
         }

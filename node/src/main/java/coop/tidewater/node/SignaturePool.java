@@ -9,17 +9,18 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Consumer;
 
 /**
@@ -28,12 +29,14 @@ import java.util.function.Consumer;
  */
 final class SignaturePool {
     /** One event's verdicts. Once the event is trusted, what is left of its signatures is passed over. */
-    private final class Check {
+    private final class Check implements Runnable {
         final long epoch;
+        final int rank;
         final FutureTask<CheckedEvent> task;
         volatile boolean isTrusted;
 
-        Check(Event event, Roster roster, Runnable ifGood) {
+        Check(Event event, Roster roster, int rank, Runnable ifGood) {
+            this.rank = rank;
             epoch = event.epoch();
             task = new FutureTask<>(() -> {
                 CheckedEvent checked =
@@ -45,7 +48,14 @@ final class SignaturePool {
                 return checked;
             });
         }
+
+        @Override
+        public void run() {
+            task.run();
+        }
     }
+
+    private static final Comparator<Check> BY_RANK = Comparator.comparingInt(check -> check.rank);
 
     private final Hash network;
     private final Executor threads;
@@ -53,31 +63,32 @@ final class SignaturePool {
     private final Map<EventRef, Check> checks = new ConcurrentHashMap<>();
 
     private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
-    /** A busy node checks the newest events, whose vouches can still be in time. Others vouch for the rest meanwhile. */
-    private final Queue<FutureTask<?>> newestFirst = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
+    private final Queue<Check> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
 
     SignaturePool(Hash network, Executor threads) {
         this.network = network;
         this.threads = threads;
     }
 
-    void check(Event event, Roster roster, Runnable ifGood) {
-        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, ifGood));
-        offer(newestFirst, check.task);
+    void check(Event event, Roster roster, int rank, Runnable ifGood) {
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, rank, ifGood));
+        offer(ranked, check);
     }
 
     /** Only reads the actions. */
     void trust(Event event, Roster roster) {
-        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, () -> {}));
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, 0, () -> {}));
         check.isTrusted = true;
-        offer(urgent, check.task);
+        if (!check.task.isDone()) {
+            offer(urgent, check);
+        }
     }
 
     private <T extends Runnable> void offer(Queue<T> queue, T work) {
         queue.add(work);
         threads.execute(() -> {
             Runnable next = urgent.poll();
-            Optional.ofNullable(next != null ? next : newestFirst.poll()).ifPresent(Runnable::run);
+            Optional.ofNullable(next != null ? next : ranked.poll()).ifPresent(Runnable::run);
         });
     }
 
@@ -85,15 +96,14 @@ final class SignaturePool {
     List<CheckedEvent> finish(List<Event> events, Roster roster) {
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
-                check(event, roster, () -> {});
+                check(event, roster, 0, () -> {});
             }
         }
-        for (Event event : events.reversed()) {
-            Check check = checks.get(event.ref());
-            if (check != null) {
-                check.task.run();
-            }
-        }
+        events.stream()
+                .map(event -> checks.get(event.ref()))
+                .filter(Objects::nonNull)
+                .sorted(BY_RANK)
+                .forEach(Check::run);
         return events.stream().map(event -> take(event, roster)).toList();
     }
 
@@ -118,8 +128,8 @@ final class SignaturePool {
                 check.task.cancel(false);
             }
         });
-        // Threads that stay busy never reach the bottom of the stack, where a finished task would keep its actions.
-        newestFirst.removeIf(FutureTask::isDone);
+        // Threads that stay busy never reach the last ranks, where a finished task would keep its actions.
+        ranked.removeIf(check -> check.task.isDone());
     }
 
     /** Finds the items that are well-signed actions. */
@@ -143,6 +153,6 @@ final class SignaturePool {
     }
 
     int checksQueued() {
-        return newestFirst.size();
+        return ranked.size();
     }
 }

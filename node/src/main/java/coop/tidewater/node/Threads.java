@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,23 +34,26 @@ final class Threads implements AutoCloseable {
 
     /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
     Executor pool(String name, int count) {
-        return pool(name, count, Thread.NORM_PRIORITY);
+        return pool(name, count, () -> {});
     }
 
-    /** Linux heeds the priority only under {@code -XX:ThreadPriorityPolicy=1}. */
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-    Executor pool(String name, int count, int priority) {
+    /** The same, for work that should get only the processor time that the node's other threads leave. */
+    Executor humblePool(String name, int count) {
+        return pool(name, count, Niceness::yieldToOtherThreads);
+    }
+
+    private Executor pool(String name, int count, Runnable prologue) {
+        ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
         var pool = new ThreadPoolExecutor(
                 count,
                 count,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform()
-                        .name(name + "-", 0)
-                        .daemon()
-                        .priority(priority)
-                        .factory(),
+                work -> factory.newThread(() -> {
+                    prologue.run();
+                    work.run();
+                }),
                 new ThreadPoolExecutor.DiscardPolicy());
         pools.add(pool);
         return pool;

@@ -75,7 +75,7 @@ class SignaturePoolTest {
         Payload payload = Payload.of(List.of(action.toItem()));
         Event event =
                 Event.create(NETWORK, 0, new Slot(0, round, 0), List.of(), 1, payload, hash -> KEY.sign(hash.bytes()));
-        pool.check(event, ROSTER, () -> vouchedFor.add(event));
+        pool.check(event, ROSTER, -round, () -> vouchedFor.add(event));
         return event;
     }
 }

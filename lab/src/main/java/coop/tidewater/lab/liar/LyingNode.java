@@ -9,6 +9,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.Clock;
 import coop.tidewater.node.core.Effects;
 import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Settings;
@@ -148,9 +149,9 @@ public final class LyingNode implements Tap, Insider {
             }
 
             @Override
-            public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+            public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
                 if (!middleman.ignoresClients()) {
-                    real.submit(actions, refused);
+                    real.submit(actions, manner, refused);
                 }
             }
 

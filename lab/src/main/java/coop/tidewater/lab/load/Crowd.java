@@ -74,6 +74,7 @@ final class Crowd {
                 recorder.submit(
                         sent,
                         node,
+                        errand.isRetrying(),
                         answer -> {
                             if (errand.finish(answer.seconds())) {
                                 receipted(cue, sent, answer);
@@ -162,11 +163,12 @@ final class Crowd {
                 due.seconds(),
                 traffic(due).retry(),
                 firstNode,
-                (node, errand) -> recorder.submit(sent, node, answer -> errand.finish(answer.seconds()), failure -> {
-                    if (failure instanceof ActionClosedException) {
-                        errand.finish(loop.seconds());
-                    }
-                }));
+                (node, errand) -> recorder.submit(
+                        sent, node, errand.isRetrying(), answer -> errand.finish(answer.seconds()), failure -> {
+                            if (failure instanceof ActionClosedException) {
+                                errand.finish(loop.seconds());
+                            }
+                        }));
         return sent;
     }
 

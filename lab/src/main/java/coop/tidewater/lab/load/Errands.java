@@ -47,6 +47,8 @@ final class Errands {
         /** Dropped once it is over, so that the timer that is still set does not keep the request in memory. */
         private @Nullable Task task;
 
+        private boolean isRetrying;
+
         private Errand(Task task, Retry retry, double giveUpSeconds) {
             this.task = task;
             this.retry = retry;
@@ -60,6 +62,10 @@ final class Errands {
             }
             end();
             return true;
+        }
+
+        boolean isRetrying() {
+            return isRetrying;
         }
 
         private void waitAgain() {
@@ -77,6 +83,7 @@ final class Errands {
                 return;
             }
             tally.count("retries");
+            isRetrying = true;
             unanswered.timedOut();
             for (int node : Shuffles.distinct(retry.fanout(), nodes, random)) {
                 unanswered.attempt(node, this);

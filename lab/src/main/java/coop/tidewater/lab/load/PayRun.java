@@ -94,6 +94,7 @@ final class PayRun {
                 recorder.submit(
                         sent,
                         node,
+                        errand.isRetrying(),
                         answer -> {
                             if (errand.finish(answer.seconds())) {
                                 paid++;

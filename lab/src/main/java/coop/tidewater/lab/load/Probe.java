@@ -62,6 +62,7 @@ final class Probe {
             recorder.submit(
                     sent,
                     node,
+                    false,
                     _ -> {
                         isReceipted = true;
                         read(sent.action().signer());

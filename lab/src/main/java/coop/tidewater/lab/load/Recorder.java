@@ -58,12 +58,17 @@ final class Recorder {
     }
 
     void submit(Sent sent, int node) {
-        submit(sent, node, _ -> {}, _ -> {});
+        submit(sent, node, false, _ -> {}, _ -> {});
     }
 
-    void submit(Sent sent, int node, Consumer<Answer<Receipt>> receipted, Consumer<LedgerException> failed) {
+    void submit(
+            Sent sent,
+            int node,
+            boolean isRepeat,
+            Consumer<Answer<Receipt>> receipted,
+            Consumer<LedgerException> failed) {
         await(
-                client(node).submit(sent.action()),
+                isRepeat ? client(node).repeat(sent.action()) : client(node).submit(sent.action()),
                 node,
                 answer -> {
                     Receipt receipt = answer.value();

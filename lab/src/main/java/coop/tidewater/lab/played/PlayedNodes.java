@@ -6,6 +6,7 @@ import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Pace;
 import coop.tidewater.node.core.Sketch;
@@ -184,7 +185,7 @@ public final class PlayedNodes implements AutoCloseable {
         }
 
         @Override
-        public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+        public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
             gossipThread.execute(() -> gossip.spread(actions));
         }
 

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Submission;
 import java.util.LinkedHashSet;
@@ -21,8 +22,8 @@ final class Desk {
     }
 
     /** A refusal is not sent back, since it would not shorten the client's wait. */
-    void submit(Errand errand) {
-        if (!answers(errand) && replica.submit(errand.item) == Submission.TAKEN) {
+    void submit(Errand errand, Manner manner) {
+        if (!answers(errand) && replica.submit(errand.item, manner) == Submission.TAKEN) {
             waiting.add(errand);
         }
     }

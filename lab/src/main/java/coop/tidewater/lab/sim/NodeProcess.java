@@ -237,7 +237,7 @@ final class NodeProcess implements Effects, Port.Listener {
 
     /** Checking overlaps with the rounds that ordering takes, so it delays only this node's vouch. */
     @Override
-    public void check(Event event, Roster creators) {
+    public void check(Event event, Roster creators, int rank) {
         if (world.verdicts().isGood(event, creators)) {
             later(costs.screenMicros(event.payload().count()), () -> replica.foundGood(event.ref()));
         }

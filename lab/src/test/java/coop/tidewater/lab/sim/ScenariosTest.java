@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.node.core.Tally.Mark;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,15 @@ class ScenariosTest {
                     .isPositive()
                     .isEqualTo(result.waits().offered());
         }
+    }
+
+    @Test
+    void anActionWhoseHomeIsDownIsCarriedOnceHoweverManyNodesItsClientAsks() {
+        Result result = run(Scenario.THIRD_DOWN, 1);
+
+        assertThat(result.counts().of(Mark.ITEMS_MERGED)).isPositive();
+        assertThat(result.counts().of(Mark.ITEMS_CARRIED))
+                .isLessThan(result.waits().offered() * 11 / 10);
     }
 
     @Test

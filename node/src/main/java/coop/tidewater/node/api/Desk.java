@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -13,6 +14,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,17 +99,27 @@ final class Desk {
     /** Any thread may call this, with actions that were still open at that height or later. */
     void take(List<Arrival> arrivals, long checkedAtHeight) {
         thread.execute(() -> {
-            var taken = new ArrayList<Pending>(arrivals.size());
+            var taken = new EnumMap<Manner, List<Pending>>(Manner.class);
             for (Arrival arrival : arrivals) {
                 // A block that came in between may hold the action, and its receipts have gone by.
                 if (checkedAtHeight < receiptedHeight && ledger.standing(arrival.action()) != Standing.OPEN) {
                     conclude.accept(arrival.action(), List.of(arrival.ticket()));
                 } else {
-                    admit(arrival.action(), arrival.ticket()).ifPresent(taken::add);
+                    admit(arrival.action(), arrival.ticket())
+                            .ifPresent(fresh -> taken.computeIfAbsent(mannerOf(arrival), _ -> new ArrayList<>())
+                                    .add(fresh));
                 }
             }
-            submit(taken);
+            taken.forEach(this::submit);
         });
+    }
+
+    private Manner mannerOf(Arrival arrival) {
+        if (arrival.ticket().request() instanceof Request.Submit submit && submit.isRepeat()) {
+            return Manner.REPEAT;
+        }
+        boolean isModest = countByAccount.getOrDefault(arrival.action().signer(), 0) <= Limits.MODEST_PER_ACCOUNT;
+        return isModest ? Manner.PLAIN : Manner.BULK;
     }
 
     /** Present if the action is new to the desk and now on it. */
@@ -134,16 +146,16 @@ final class Desk {
         return Optional.empty();
     }
 
-    private void submit(List<Pending> taken) {
-        if (!taken.isEmpty()) {
-            List<Item> items =
-                    taken.stream().map(entry -> entry.action.toItem()).toList();
-            host.submit(items, refused -> thread.execute(() -> takeBack(taken, Set.copyOf(refused))));
-        }
+    private void submit(Manner manner, List<Pending> taken) {
+        List<Item> items = taken.stream().map(entry -> entry.action.toItem()).toList();
+        host.submit(items, manner, refused -> thread.execute(() -> takeBack(manner, taken, Set.copyOf(refused))));
     }
 
-    private void takeBack(List<Pending> offered, Set<Item> refused) {
-        turnstile.hostRefused(System.nanoTime());
+    private void takeBack(Manner manner, List<Pending> offered, Set<Item> refused) {
+        // A bulk action may be refused only to slow its sender, which is no reason to turn others away.
+        if (manner != Manner.BULK) {
+            turnstile.hostRefused(System.nanoTime());
+        }
         for (Pending entry : offered) {
             if (refused.contains(entry.action.toItem()) && remove(entry)) {
                 entry.waiters.forEach(ticket -> ticket.answer(BUSY));

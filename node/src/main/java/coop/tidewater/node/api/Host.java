@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
@@ -14,7 +15,7 @@ public interface Host {
     NodeStatus status();
 
     /** Offers checked actions for ordering. Those that there is no room for are given back, on any thread. */
-    void submit(List<Item> actions, Consumer<List<Item>> refused);
+    void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused);
 
     /** These actions have their receipts or can never have one, so they need not be sent again. */
     void settle(List<Item> actions);

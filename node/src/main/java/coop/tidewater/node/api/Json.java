@@ -53,7 +53,7 @@ final class Json {
 
     /** Present if HTTP shows the response as an error. */
     static Optional<Problem> problemIn(Request request, Response response) {
-        if (response instanceof Response.Closed closed && request instanceof Request.Submit(Item item)) {
+        if (response instanceof Response.Closed closed && request instanceof Request.Submit(Item item, boolean _)) {
             Action action = Action.of(item.bytes());
             return Optional.of(Problem.of(closed.standingOf(action), action));
         }

@@ -132,9 +132,8 @@ final class Author {
         }
         boolean isBusy = graph.decidedRound() < busyUntilRound || outbox.hasPayload() || !gate.isPassed();
         boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
-        long dueMillis = Math.max(
-                lookMillis,
-                createdMillis + (isCrawling ? CRAWL_MILLIS : isBusy ? pace.eventMillis() : pace.heartbeatMillis()));
+        int gapMillis = isCrawling ? CRAWL_MILLIS : isBusy ? context.tempo().eventMillis() : pace.heartbeatMillis();
+        long dueMillis = Math.max(lookMillis, createdMillis + gapMillis);
         boolean isEager = isBusy && !isCrawling && hasNoneToSpare;
         long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
         if (now < earliestMillis) {

@@ -10,13 +10,15 @@ import java.util.List;
 final class Cargo {
     private final Context context;
     private final Uplink uplink;
+    private final Sightings sightings;
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
     private final IdentityHashMap<Message.Parcel, Peer> senders = new IdentityHashMap<>();
 
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
 
-    Cargo(Context context, Uplink uplink) {
+    Cargo(Context context, Uplink uplink, Sightings sightings) {
+        this.sightings = sightings;
         this.context = context;
         this.uplink = uplink;
     }
@@ -29,17 +31,31 @@ final class Cargo {
         return sizeBytes;
     }
 
+    boolean hasRoom() {
+        return sizeBytes < uplink.cargoBytesPerEvent();
+    }
+
+    /** Whether the item is neither here nor in the graph. */
+    boolean isNew(Item item) {
+        return !sightings.contain(item) && !items.contains(item);
+    }
+
     /** A bad signature in its event would have this node suspended, so it takes nobody's word for a parcel. */
-    void askedToCarry(int peer, Message.Parcel parcel, boolean isAuthoring) {
+    void askedToCarry(int peer, Message.Parcel offered, boolean isAuthoring) {
+        Message.Parcel parcel = offered.insists()
+                ? offered
+                : new Message.Parcel(
+                        offered.number(),
+                        offered.items().stream().filter(this::isNew).toList());
+        context.tally()
+                .add(Mark.ITEMS_MERGED, offered.items().size() - parcel.items().size());
+        if (parcel.items().isEmpty()) {
+            return;
+        }
         Peer sender = context.peers().get(peer);
         long now = context.nowMillis();
-        boolean isHeard = sender.declinedUntilMillis <= now
-                && sender.isCredible(now)
-                && !parcel.items().isEmpty();
-        if (isHeard
-                && isAuthoring
-                && sizeBytes < uplink.cargoBytesPerEvent()
-                && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
+        boolean isHeard = sender.declinedUntilMillis <= now && sender.isCredible(now);
+        if (isHeard && isAuthoring && hasRoom() && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
             sizeBytes += parcel.sizeBytes();
             senders.put(parcel, sender);
             context.effects().screen(parcel);

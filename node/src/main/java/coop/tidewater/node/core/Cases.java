@@ -12,8 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class Cases {
     private static final int PER_CREATOR = 64;
 
-    /** An event with items, from its admission until it is ordered. */
-    record Case(EventRef ref, BitSet vouchers, boolean isChecked) {}
+    /** An event with items, and what has been done about their signatures. */
+    static final class Case {
+        final EventRef ref;
+        final BitSet vouchers = new BitSet();
+        int voucherCount;
+        boolean isChecked;
+        long orderedRound = Long.MAX_VALUE;
+
+        Case(EventRef ref) {
+            this.ref = ref;
+        }
+    }
 
     private final long[] slots;
     private final @Nullable Case[] cases;
@@ -27,8 +37,8 @@ final class Cases {
     }
 
     void open(Case fresh) {
-        int place = placeOf(fresh.ref().creator(), ++opened[fresh.ref().creator()]);
-        slots[place] = fresh.ref().packedSlot();
+        int place = placeOf(fresh.ref.creator(), ++opened[fresh.ref.creator()]);
+        slots[place] = fresh.ref.packedSlot();
         cases[place] = fresh;
     }
 
@@ -40,7 +50,7 @@ final class Cases {
             int place = placeOf(event.creator(), opened[event.creator()] - back);
             if (slots[place] <= event.packedSlot()) {
                 Case found = cases[place];
-                return found != null && (found.ref() == event || found.ref().equals(event)) ? found : null;
+                return found != null && (found.ref == event || found.ref.equals(event)) ? found : null;
             }
         }
         return null;

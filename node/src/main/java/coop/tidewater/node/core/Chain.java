@@ -101,6 +101,12 @@ final class Chain {
         return certified.nextRound() - 1;
     }
 
+    /** The newest round of the current epoch that the ledger has applied, or -1. */
+    long appliedRound() {
+        return certifiedRound()
+                + pending.stream().takeWhile(block -> block.applied != null).count();
+    }
+
     /** How many actions a recent block has held. */
     double usualActions() {
         return usualActions;

@@ -14,6 +14,7 @@ record Context(
         Clock clock,
         Effects effects,
         Peers peers,
+        Tempo tempo,
         Durability durability,
         RandomGenerator random,
         Tally tally) {

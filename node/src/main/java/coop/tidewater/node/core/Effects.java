@@ -31,8 +31,12 @@ public interface Effects {
     /** Makes all that was logged so far durable, then calls {@link Replica#synced} with this mark. */
     void sync(long mark);
 
-    /** Checks the signatures of the event's items, and calls {@link Replica#foundGood} if every item is good. */
-    void check(Event event, Roster roster);
+    /**
+     * Checks the signatures of the event's items, and calls {@link Replica#foundGood} if every item is good.
+     *
+     * @param rank if checks have to wait, the lowest should go first
+     */
+    void check(Event event, Roster roster, int rank);
 
     /** An honest node has found all the event's items good. Any ordered event that is not trusted must be checked. */
     void trust(Event event, Roster roster);

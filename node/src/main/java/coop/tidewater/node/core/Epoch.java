@@ -87,6 +87,7 @@ final class Epoch implements Intake.Listener {
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
+        context.tempo().keep(pace, roster.size());
         outbox.uplink().keep(pace, roster.size());
         raiseFloor();
         logged.forEach(intake::recover);
@@ -246,6 +247,7 @@ final class Epoch implements Intake.Listener {
         long now = context.nowMillis();
         raiseFloor();
         forkers.tick();
+        vouching.tick();
         long next = author == null ? Long.MAX_VALUE : author.tick(catchUp.isCurrent());
         handOverOrdered();
         if (graph.highestRound() > advancedRound) {
@@ -253,7 +255,9 @@ final class Epoch implements Intake.Listener {
             advancedMillis = now;
         }
         long round = Math.max(graph.highestRound(), chain.certifiedRound());
-        next = Math.min(next, outbox.tick(round, chain.certifiedRound(), isAuthoring(), this::isLively));
+        next = Math.min(
+                next,
+                outbox.tick(new Outbox.View(roster, round, chain.certifiedRound(), isAuthoring(), this::isLively)));
         return Math.min(next, Math.min(intake.tick(pullFromRound(catchUp)), gossip.tick()));
     }
 
@@ -286,7 +290,7 @@ final class Epoch implements Intake.Listener {
         for (OrderedRound round : graph.takeOrdered()) {
             context.tally()
                     .add(graph.highestRound() > round.round() + 2 ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
-            vouching.ordered(round.events());
+            vouching.ordered(round);
             chain.ordered(round);
             for (Event event : round.events()) {
                 if (event.creator() == self) {

@@ -62,7 +62,7 @@ public sealed interface Message
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, Want::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
-            case PARCEL -> new Parcel(in.varint(), in.list(Parcel.MAX_ITEMS, Item::decode));
+            case PARCEL -> new Parcel(in.varint(), in.list(Parcel.MAX_ITEMS, Item::decode), in.flag());
             case DECLINED -> new Declined(in.varint());
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
             case FETCH -> new Fetch(in.varint(), in.varint(), in.varint(Blocks.MAX_BLOCKS));
@@ -150,9 +150,17 @@ public sealed interface Message
         }
     }
 
-    /** Items that the sender has no room for in its own events, for the receiver to carry in its next. */
-    record Parcel(long number, List<Item> items) implements Message {
+    /**
+     * Items for the receiver to carry in its next event.
+     *
+     * @param insists even those that it has seen in an event already
+     */
+    record Parcel(long number, List<Item> items, boolean insists) implements Message {
         static final int MAX_ITEMS = 1024;
+
+        public Parcel(long number, List<Item> items) {
+            this(number, items, false);
+        }
 
         long sizeBytes() {
             return items.stream().mapToLong(Item::encodedBytes).sum();
@@ -160,7 +168,7 @@ public sealed interface Message
 
         @Override
         public void encode(Encoder out) {
-            out.octet(PARCEL).varint(number).list(items, Item::encode);
+            out.octet(PARCEL).varint(number).list(items, Item::encode).flag(insists);
         }
     }
 

@@ -4,12 +4,14 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,17 +50,35 @@ final class Outbox {
     private static final int WATCHED_ROUNDS = 1;
 
     private static final int WATCHED_MILLIS = 1_000;
+    /** When rounds stall every carrier is full, so a declined parcel counts this many times more against the link. */
+    private static final long DECLINE_WEIGHT = 4;
+
     private static final int FULL_MILLIS = 500;
     private static final int SHUN_MILLIS = 10_000;
 
     /** Beyond this the item is left to its client, who is asking other nodes by now. */
     private static final int MAX_ATTEMPTS = 8;
 
+    /** After so many carriers have declined it, a repeat goes the way of any other item. */
+    private static final int MAX_MEETINGS = 4;
+
+    /**
+     * Where the graph stands.
+     *
+     * @param isAuthoring whether own events are going out, and so whether this node would see a carrier's
+     * @param isLively tells the peers whose events are keeping up
+     */
+    record View(Roster roster, long round, long certifiedRound, boolean isAuthoring, Predicate<Peer> isLively) {}
+
     private static final class Entry {
         final Item item;
         long queuedMillis;
         int attempts;
-        boolean isInGraph;
+        int meetingsLeft;
+
+        /** It is to be carried even if it has been seen in an event, since nothing came of that. */
+        boolean insists;
+
         boolean isSettled;
 
         Entry(Item item) {
@@ -73,6 +93,9 @@ final class Outbox {
     private final Context context;
     private final Map<Item, Entry> unsettled = new HashMap<>();
     private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+    /** On their way to a {@link Rendezvous}. */
+    private final ArrayDeque<Entry> repeats = new ArrayDeque<>();
+
     /** Taken from the queue but not sent, because some other event holds them already. */
     private final List<Entry> watched = new ArrayList<>();
 
@@ -81,6 +104,7 @@ final class Outbox {
     private final Rate settledBytes = new Rate(SETTLED_MEMORY_MILLIS);
     private final Cargo cargo;
     private final Uplink uplink;
+    private final Brake brake;
 
     private long unsettledBytes;
     private long queuedBytes;
@@ -90,8 +114,9 @@ final class Outbox {
 
     Outbox(Context context) {
         this.context = context;
+        this.brake = new Brake(context);
         this.uplink = new Uplink(context);
-        this.cargo = new Cargo(context, uplink);
+        this.cargo = new Cargo(context, uplink, sightings);
     }
 
     Uplink uplink() {
@@ -110,22 +135,38 @@ final class Outbox {
         return !queue.isEmpty() || !cargo.isEmpty();
     }
 
-    boolean add(Item item) {
+    boolean add(Item item, boolean isRepeat) {
         if (unsettled.containsKey(item)) {
             return true;
         }
-        boolean isJammed = !queue.isEmpty() && context.nowMillis() - queue.getFirst().queuedMillis > MAX_QUEUE_MILLIS;
         double maxBytes = BASE_UNSETTLED_BYTES + MAX_HOLD_SECONDS * settledBytes.perSecond(context.nowMillis());
-        if (isJammed || unsettledBytes >= maxBytes) {
+        if (Math.max(waitedMillis(queue), isRepeat ? waitedMillis(repeats) : 0) > MAX_QUEUE_MILLIS
+                || unsettledBytes >= maxBytes) {
             return false;
         }
         var entry = new Entry(item);
         unsettled.put(item, entry);
         unsettledBytes += item.encodedBytes();
         entry.queuedMillis = context.nowMillis();
-        queue.addLast(entry);
-        queuedBytes += item.encodedBytes();
+        if (isRepeat) {
+            entry.meetingsLeft = MAX_MEETINGS;
+            repeats.addLast(entry);
+        } else {
+            queue.addLast(entry);
+            queuedBytes += item.encodedBytes();
+        }
         return true;
+    }
+
+    /** Whether to refuse one of a bulk sender's items, though there may be room for it. */
+    boolean brakes(long unappliedMillis) {
+        boolean refuses = brake.refuses(Math.max(unappliedMillis, waitedMillis(queue)));
+        context.tally().add(Mark.ITEMS_BRAKED, refuses ? 1 : 0);
+        return refuses;
+    }
+
+    private long waitedMillis(ArrayDeque<Entry> line) {
+        return line.isEmpty() ? 0 : context.nowMillis() - line.getFirst().queuedMillis;
     }
 
     void settle(Item item) {
@@ -149,6 +190,7 @@ final class Outbox {
         }
         Payload payload = Payload.of(items);
         uplink.spend(payload.sizeBytes());
+        context.tally().add(Mark.ITEMS_CARRIED, payload.count());
         return payload;
     }
 
@@ -163,7 +205,7 @@ final class Outbox {
             }
             queue.removeFirst();
             queuedBytes -= entry.item.encodedBytes();
-            if (entry.attempts == 0 && sightings.contain(entry.item)) {
+            if (!entry.insists && sightings.contain(entry.item)) {
                 watched.add(entry);
             } else if (!entry.isSettled) {
                 entries.add(entry);
@@ -173,19 +215,11 @@ final class Outbox {
         return entries;
     }
 
-    /** Notes which handed-on items their carrier has delivered. */
     void admitted(Peer creator, Event event) {
         creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
         uplink.sawPayload(event.payload().sizeBytes());
+        brake.sawItems(event.payload().count());
         sightings.note(event.payload());
-        if (creator.parcelsOut > 0) {
-            for (Item item : event.payload().items()) {
-                Entry entry = unsettled.get(item);
-                if (entry != null) {
-                    entry.isInGraph = true;
-                }
-            }
-        }
     }
 
     void declined(int peer, long number) {
@@ -193,40 +227,37 @@ final class Outbox {
         Peer carrier = dispatch == null ? null : dispatch.carrier();
         if (dispatch != null && carrier != null && carrier.id == peer) {
             dispatches.remove(number);
-            carrier.parcelsOut--;
             carrier.fullUntilMillis = context.nowMillis() + FULL_MILLIS;
+            dispatch.entries().forEach(entry -> uplink.spendOnParcel(DECLINE_WEIGHT * entry.item.encodedBytes()));
             dispatch.entries().reversed().forEach(this::requeue);
         }
     }
 
     /** The epoch has ended, and with it every round that was not certified. */
     void sendAllAgain() {
+        sightings.forget();
         watch(0);
         dispatches.values().forEach(dispatch -> close(dispatch));
         dispatches.clear();
     }
 
-    /**
-     * @param isAuthoring whether own events are going out, and so whether this node would see a carrier's
-     * @param isLively tells the peers whose events are keeping up
-     */
-    long tick(long round, long certifiedRound, boolean isAuthoring, Predicate<Peer> isLively) {
+    long tick(View view) {
         long now = context.nowMillis();
         if (now >= reviewMillis) {
             reviewMillis = now + REVIEW_MILLIS;
-            watch(round);
-            dispatches.values().removeIf(dispatch -> isOver(dispatch, round, certifiedRound, isAuthoring));
+            watch(view.round());
+            dispatches.values().removeIf(dispatch -> isOver(dispatch, view));
         }
-        long keptBytes = isAuthoring ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
+        while (!repeats.isEmpty() && uplink.hasRoomForParcel()) {
+            sendToMeet(repeats.removeFirst(), view);
+        }
+        long keptBytes = view.isAuthoring() ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
         if (queue.isEmpty() || queuedBytes <= keptBytes) {
             return Long.MAX_VALUE;
         }
         if (now >= handOnMillis) {
             handOnMillis = now + HAND_ON_MILLIS;
-            while (!queue.isEmpty()
-                    && queuedBytes > keptBytes
-                    && uplink.hasRoomForParcel()
-                    && handOn(round, isLively)) {
+            while (!queue.isEmpty() && queuedBytes > keptBytes && uplink.hasRoomForParcel() && handOn(view)) {
                 // Parcels are small, so that no carrier's event is held up by one.
             }
         }
@@ -242,12 +273,41 @@ final class Outbox {
         }
     }
 
-    private boolean handOn(long round, Predicate<Peer> isLively) {
+    private void sendToMeet(Entry entry, View view) {
+        if (entry.isSettled || !cargo.isNew(entry.item)) {
+            watched.add(entry);
+            return;
+        }
+        OptionalInt carrier = Rendezvous.of(
+                entry.item,
+                --entry.meetingsLeft,
+                view.roster(),
+                id -> id == context.self()
+                        ? view.isAuthoring()
+                        : isFit(context.peers().get(id), view));
+        var entries = new ArrayList<>(List.of(entry));
+        if (carrier.isPresent() && carrier.getAsInt() != context.self()) {
+            send(entries, context.peers().get(carrier.getAsInt()), view.round());
+        } else if (carrier.isPresent() && cargo.hasRoom()) {
+            cargo.add(entry.item);
+            dispatches.put(nextNumber++, new Dispatch(null, entries, view.round(), context.nowMillis(), false));
+        } else {
+            requeue(entry);
+        }
+    }
+
+    private boolean isFit(Peer carrier, View view) {
+        return carrier.isConnected
+                && carrier.shunnedUntilMillis <= context.nowMillis()
+                && view.isLively().test(carrier);
+    }
+
+    private boolean handOn(View view) {
         long now = context.nowMillis();
         Peer carrier = context.peers()
                 .choose(
-                        peer -> Math.max(peer.shunnedUntilMillis, peer.fullUntilMillis) <= now
-                                && isLively.test(peer)
+                        peer -> peer.fullUntilMillis <= now
+                                && isFit(peer, view)
                                 && !uplink.isFull(peer.loadBytes.perSecond(now)),
                         peer -> peer.roundTripMillis / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
         if (carrier == null) {
@@ -255,32 +315,37 @@ final class Outbox {
         }
         List<Entry> entries = dequeue(uplink.parcelBytes(), Long.MAX_VALUE, Message.Parcel.MAX_ITEMS);
         if (!entries.isEmpty()) {
-            var parcel = new Message.Parcel(
-                    nextNumber++, entries.stream().map(entry -> entry.item).toList());
-            dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, now, false));
-            carrier.parcelsOut++;
-            uplink.spendOnParcel(parcel.sizeBytes());
-            carrier.loadBytes.add(now, parcel.sizeBytes());
-            context.effects().send(carrier.id, parcel);
-            context.tally().add(Mark.ITEMS_HANDED_ON, entries.size());
+            send(entries, carrier, view.round());
         }
         return true;
     }
 
-    private boolean isOver(Dispatch dispatch, long round, long certifiedRound, boolean seesEvents) {
+    private void send(List<Entry> entries, Peer carrier, long round) {
+        var parcel = new Message.Parcel(
+                nextNumber++,
+                entries.stream().map(entry -> entry.item).toList(),
+                entries.stream().anyMatch(entry -> entry.insists));
+        dispatches.put(parcel.number(), new Dispatch(carrier, entries, round, context.nowMillis(), false));
+        uplink.spendOnParcel(parcel.sizeBytes());
+        carrier.loadBytes.add(context.nowMillis(), parcel.sizeBytes());
+        context.effects().send(carrier.id, parcel);
+        context.tally().add(Mark.ITEMS_HANDED_ON, entries.size());
+    }
+
+    private boolean isOver(Dispatch dispatch, View view) {
         long now = context.nowMillis();
         long ageMillis = now - dispatch.sentMillis();
         Peer carrier = dispatch.carrier();
         dispatch.entries().removeIf(entry -> entry.isSettled);
         boolean isLost = dispatch.isWatched()
-                ? certifiedRound > dispatch.round() + WATCHED_ROUNDS && ageMillis > WATCHED_MILLIS
-                : certifiedRound > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
+                ? view.certifiedRound() > dispatch.round() + WATCHED_ROUNDS && ageMillis > WATCHED_MILLIS
+                : view.certifiedRound() > dispatch.round() + LOST_ROUNDS && ageMillis > LOST_MILLIS;
         boolean isOverdue = carrier != null
                 && (!carrier.isConnected
-                        || (seesEvents
-                                && round > dispatch.round() + OVERDUE_ROUNDS
+                        || (view.isAuthoring()
+                                && view.round() > dispatch.round() + OVERDUE_ROUNDS
                                 && ageMillis > OVERDUE_MILLIS + carrier.roundTripMillis))
-                && dispatch.entries().stream().noneMatch(entry -> entry.isInGraph);
+                && dispatch.entries().stream().noneMatch(entry -> sightings.contain(entry.item));
         if (carrier != null && (isOverdue || isLost) && !dispatch.entries().isEmpty()) {
             carrier.shunnedUntilMillis = now + SHUN_MILLIS;
         }
@@ -292,9 +357,6 @@ final class Outbox {
     }
 
     private void close(Dispatch dispatch) {
-        if (dispatch.carrier() != null) {
-            dispatch.carrier().parcelsOut--;
-        }
         for (Entry entry : dispatch.entries().reversed()) {
             if (entry.isSettled) {
                 continue;
@@ -302,6 +364,9 @@ final class Outbox {
             if (++entry.attempts < MAX_ATTEMPTS) {
                 context.tally().add(Mark.ITEMS_SENT_AGAIN);
                 entry.queuedMillis = context.nowMillis();
+                entry.meetingsLeft = 0;
+                // A node that is only following blocks sees no events, but its carriers do.
+                entry.insists = sightings.contain(entry.item) || entry.attempts > 1;
                 requeue(entry);
             } else {
                 context.tally().add(Mark.ITEMS_ABANDONED);
@@ -311,8 +376,11 @@ final class Outbox {
     }
 
     private void requeue(Entry entry) {
-        entry.isInGraph = false;
-        queue.addFirst(entry);
-        queuedBytes += entry.item.encodedBytes();
+        if (entry.meetingsLeft > 0) {
+            repeats.addFirst(entry);
+        } else {
+            queue.addFirst(entry);
+            queuedBytes += entry.item.encodedBytes();
+        }
     }
 }

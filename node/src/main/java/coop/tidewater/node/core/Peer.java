@@ -44,9 +44,6 @@ final class Peer {
     /** Those that it has failed since it last gave a genuine block. */
     long fetchesFailed;
 
-    /** Parcels that it was handed, and that are not settled yet. */
-    int parcelsOut;
-
     /** Until then it has no room for parcels. */
     long fullUntilMillis;
 

@@ -65,6 +65,7 @@ public final class Replica {
                 clock,
                 effects,
                 new Peers(start.roster(), start.self(), random),
+                new Tempo(),
                 new Durability(effects),
                 random,
                 new Tally());
@@ -153,7 +154,7 @@ public final class Replica {
     }
 
     /** Takes an item whose signature was checked, and keeps sending it until it is {@linkplain #settle settled}. */
-    public Submission submit(Item item) {
+    public Submission submit(Item item, Manner manner) {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
@@ -164,13 +165,21 @@ public final class Replica {
         if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
             return Submission.STALLED;
         }
+        if (manner == Manner.BULK && outbox.brakes(chain.unappliedMillis())) {
+            return Submission.OVERLOADED;
+        }
         boolean keepsUp = chain.unappliedMillis() <= MAX_BACKLOG_MILLIS && chain.backlogMillis() <= MAX_LAG_MILLIS;
-        return keepsUp && outbox.add(item) ? Submission.TAKEN : Submission.OVERLOADED;
+        return keepsUp && outbox.add(item, manner == Manner.REPEAT) ? Submission.TAKEN : Submission.OVERLOADED;
     }
 
     /** The item has its receipt, or can never have one. */
     public void settle(Item item) {
         outbox.settle(item);
+    }
+
+    /** The processor has been this busy, from 0 to 1, for this long. A node that never says so keeps its full pace. */
+    public void wasBusy(double share, long forMillis) {
+        context.tempo().wasBusy(share, forMillis);
     }
 
     /** Answers {@link Effects#check}. */

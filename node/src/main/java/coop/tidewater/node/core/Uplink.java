@@ -52,7 +52,6 @@ final class Uplink {
     private final Rate ownBytes = new Rate();
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
-    private int eventMillis;
     private int listeners;
     private double health = 1;
     private long unqueuedMillis;
@@ -65,11 +64,10 @@ final class Uplink {
     void keep(Pace pace, int rosterSize) {
         listeners = rosterSize - 1;
         linkBytesPerSecond = pace.uplinkBytesPerSecond();
-        eventMillis = pace.eventMillis();
     }
 
     int eventMillis() {
-        return eventMillis;
+        return context.tempo().eventMillis();
     }
 
     void sawEcho(int peer, long roundTripMillis) {
@@ -95,8 +93,8 @@ final class Uplink {
     /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
     long roomBytes() {
         double perSecond = FULL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * bytesPerPeerPerSecond();
-        return (long)
-                payloadBytes.refill(context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis / 1000));
+        return (long) payloadBytes.refill(
+                context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis() / 1000));
     }
 
     /** Each byte of payload is uploaded this many times. */
@@ -115,7 +113,7 @@ final class Uplink {
 
     boolean hasRoomForParcel() {
         double perSecond = PARCEL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * linkBytesPerSecond;
-        return parcelBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis / 1000) > 0;
+        return parcelBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis() / 1000) > 0;
     }
 
     void spendOnParcel(long bytes) {
@@ -134,7 +132,7 @@ final class Uplink {
     /** Takes these bytes for old events, if there is room. */
     boolean spare(long bytes) {
         double perSecond = spareBytesPerSecond();
-        return oldEventBytes.take((double) bytes, context.nowMillis(), perSecond, perSecond * eventMillis / 1000);
+        return oldEventBytes.take((double) bytes, context.nowMillis(), perSecond, perSecond * eventMillis() / 1000);
     }
 
     /** How much of its link the mean node's payload takes. */
@@ -170,11 +168,11 @@ final class Uplink {
 
     /** How long an event takes to reach its last peer, from a node with this load and a link like ours. */
     double delayMillis(double loadBytesPerSecond) {
-        return eventMillis * loadBytesPerSecond / bytesPerPeerPerSecond();
+        return eventMillis() * loadBytesPerSecond / bytesPerPeerPerSecond();
     }
 
     private long bytesPerEvent(double share) {
-        return (long) (share * bytesPerPeerPerSecond() * eventMillis / 1000);
+        return (long) (share * bytesPerPeerPerSecond() * eventMillis() / 1000);
     }
 
     private double bytesPerPeerPerSecond() {

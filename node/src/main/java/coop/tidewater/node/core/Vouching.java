@@ -1,6 +1,7 @@
 package coop.tidewater.node.core;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.node.core.Cases.Case;
 import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
@@ -37,6 +38,7 @@ final class Vouching {
     /** A vouch for events that have not all arrived is kept this long. */
     private static final int MAX_WAIT_MILLIS = 1_000;
 
+    private static final int RECOUNT_MILLIS = 100;
     private static final int MAX_WAITING_PER_PEER = 64;
 
     /** A voucher may name this many times the events that the network makes, and save up for as many seconds. */
@@ -64,6 +66,7 @@ final class Vouching {
     private final long[] neededMillis;
     private final int[] shortfalls;
     private @Nullable EventRef newestOwn;
+    private long countedMillis;
 
     Vouching(Epoch.Parts parts) {
         this.context = parts.context();
@@ -94,20 +97,39 @@ final class Vouching {
             context.effects().trust(event, roster);
             return;
         }
-        // An event of a certified round was nearly always applied with it, as after a restart.
-        boolean isOnDuty = !relieved.get(event.creator()) && event.round() > chain.certifiedRound();
-        var opened = new Case(event.ref(), new BitSet(roster.size()), isOnDuty);
-        // An honest creator checks what it carries, so its signature is its vouch.
-        opened.vouchers().set(event.creator());
+        var opened = new Case(event.ref());
         cases.open(opened);
-        if (opened.isChecked()) {
-            check(event);
+        // An event of a certified round was nearly always applied with it, as after a restart.
+        if (!relieved.get(event.creator()) && event.round() > chain.certifiedRound()) {
+            check(opened, event);
         }
+        // An honest creator checks what it carries, so its signature is its vouch.
+        note(opened, event, event.creator());
     }
 
-    private void check(Event event) {
+    /**
+     * The nearest creators on the ring go first. Busy nodes then each cover as much of it as they can, and since their
+     * stretches differ, every event gets its vouchers as long as they cover a third on average.
+     */
+    private void check(Case open, Event event) {
+        open.isChecked = true;
         context.tally().add(Mark.ITEMS_CHECKED, event.payload().count());
-        context.effects().check(event, roster);
+        context.effects().check(event, roster, Math.floorMod(self - event.creator(), roster.size()));
+    }
+
+    /** The deciding vouch also calls off this node's own check, if that is still waiting its turn. */
+    private void note(Case open, Event event, int voucher) {
+        if (open.vouchers.get(voucher)) {
+            return;
+        }
+        open.vouchers.set(voucher);
+        if (++open.voucherCount == roster.tolerated() + 1 && open.orderedRound > chain.appliedRound()) {
+            context.tally()
+                    .add(
+                            Mark.ITEMS_TRUSTED,
+                            open.isChecked ? 0 : event.payload().count());
+            context.effects().trust(event, roster);
+        }
     }
 
     /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
@@ -149,6 +171,7 @@ final class Vouching {
 
     /** Counts the vouches that came before their events. */
     private void countWaiting() {
+        countedMillis = context.nowMillis();
         for (int left = waiting.size(); left > 0; left--) {
             Waiting next = waiting.removeFirst();
             if (count(next.voucher(), next.vouch()) || context.nowMillis() - next.arrivedMillis() > MAX_WAIT_MILLIS) {
@@ -161,46 +184,47 @@ final class Vouching {
 
     private boolean count(int voucher, Vouch vouch) {
         long[] slots = vouch.slots();
-        var events = new EventRef[slots.length];
+        var events = new Event[slots.length];
+        var refs = new EventRef[slots.length];
         for (int i = slots.length - 1; i >= 0; i--) {
             Event event = Slot.creatorOf(slots[i]) < roster.size() ? graph.first(slots[i]) : null;
             if (event == null) {
                 return false;
             }
-            events[i] = event.ref();
+            events[i] = event;
+            refs[i] = event.ref();
         }
-        if (vouch.isFor(Arrays.asList(events))) {
-            for (EventRef event : events) {
-                Case vouched = cases.find(event);
+        if (vouch.isFor(Arrays.asList(refs))) {
+            for (Event event : events) {
+                Case vouched = cases.find(event.ref());
                 if (vouched != null) {
-                    vouched.vouchers().set(voucher);
+                    note(vouched, event, voucher);
                 }
             }
         }
         return true;
     }
 
-    /** The last moment: each of these events is now either trusted or checked. */
-    void ordered(List<Event> events) {
+    void tick() {
+        if (context.nowMillis() - countedMillis >= RECOUNT_MILLIS) {
+            countWaiting();
+        }
+    }
+
+    /** Each of these events that is not trusted by now must be checked. */
+    void ordered(OrderedRound round) {
         countWaiting();
-        for (Event event : events) {
-            Case closed = cases.find(event.ref());
-            if (closed == null) {
+        for (Event event : round.events()) {
+            Case open = cases.find(event.ref());
+            if (open == null) {
                 continue;
             }
-
-            if (closed.vouchers().cardinality() > roster.tolerated()) {
-                // Also if this node is on duty: a busy one may not have got to the event yet.
-                context.tally()
-                        .add(
-                                Mark.ITEMS_TRUSTED,
-                                closed.isChecked() ? 0 : event.payload().count());
-                context.effects().trust(event, roster);
-            } else if (!closed.isChecked()) {
+            open.orderedRound = round.round();
+            if (open.voucherCount <= roster.tolerated() && !open.isChecked) {
                 context.tally().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
-                check(event);
+                check(open, event);
             }
-            reviewDuty(event.creator(), closed.vouchers());
+            reviewDuty(event.creator(), open.vouchers);
         }
     }
 

@@ -4,12 +4,13 @@
  *
  * <pre>
  * The edge             Replica, Effects, Clock, Notary
- *   what it is given   Start, Settings, Pace, ReplayLimit
+ *   what it is given   Start, Settings, Pace, ReplayLimit, Manner
  *   what it reports    Submission, Progress, Glimpse, Tally
  * Messages             Message, Sketch, Vouch, Want, SlotCodec, Limits
- * Actions going in     Outbox, Cargo, Sightings, Uplink
+ * Actions going in     Outbox, Cargo, Uplink, Brake
+ *   their copies       Sightings, Rendezvous
  * One roster's graph   Epoch, Tips
- *   own events         Gate, Author, Gossip
+ *   own events         Gate, Author, Tempo, Gossip
  *   peers' events      Intake, Orphans, Orphan, Repair, Relays, EarlySketches
  *   their signatures   Vouching, Cases
  *   liars              Budgets, Forkers

@@ -14,6 +14,7 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.node.core.Manner;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -167,7 +168,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     @Override
-    public void submit(List<Item> actions, Consumer<List<Item>> refused) {
+    public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
         if (full) {
             refused.accept(actions);
         } else {

@@ -23,7 +23,7 @@ public sealed interface Request {
     static Request decode(Decoder in) {
         int kind = in.octet();
         return switch (kind) {
-            case 1 -> new Submit(new Item(in.bytes(MAX_MESSAGE_BYTES)));
+            case 1, 7 -> new Submit(new Item(in.bytes(MAX_MESSAGE_BYTES)), kind == 7);
             case 2 -> new FetchReceipt(Hash.decode(in));
             case 3 -> new Read(Query.decode(in), in.varint());
             case 4 -> new StateHashAt(in.varint());
@@ -48,11 +48,19 @@ public sealed interface Request {
         }
     }
 
-    /** The action is left as bytes, so that a malformed one does not spoil the rest of its batch. */
-    record Submit(Item action) implements Request {
+    /**
+     * The action is left as bytes, so that a malformed one does not spoil the rest of its batch.
+     *
+     * @param isRepeat other nodes may have it too. Saying so changes no answer, but lets the nodes merge their copies.
+     */
+    record Submit(Item action, boolean isRepeat) implements Request {
+        public Submit(Item action) {
+            this(action, false);
+        }
+
         @Override
         public void encode(Encoder out) {
-            action.encode(out.octet(1));
+            action.encode(out.octet(isRepeat ? 7 : 1));
         }
     }
 
