@@ -22,6 +22,9 @@ public record NodeFolder(Path path) {
 
     private static final int SMALL_START_MEGABYTES = 256;
 
+    /** Compiling then takes half as long, and the code is no slower: journal 181. */
+    private static final List<String> MODEST_INLINING = List.of("-XX:InlineSmallCode=600", "-XX:FreqInlineSize=100");
+
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
     }
@@ -77,6 +80,7 @@ public record NodeFolder(Path path) {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(heapOptions(heapMegabytes));
+        command.addAll(MODEST_INLINING);
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+UseCompactObjectHeaders",
