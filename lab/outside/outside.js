@@ -9,6 +9,7 @@ import { churnRoster } from './faults/faults.js';
 import { Federation } from './faults/federation.js';
 import { Host } from './faults/host.js';
 import { Machine } from './faults/machine.js';
+import { firstOfFreePorts } from './faults/ports.js';
 import { Power } from './faults/power.js';
 import { bouts, fight } from './faults/schedule.js';
 import { Switchboard } from './faults/switchboard.js';
@@ -21,7 +22,7 @@ import { Recorder } from './record/recorder.js';
 
 const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits with 1 if one is broken.
 
-  run     [--seed 1] [--nodes 7] [--seconds 240] [--rate 500] [--only FAULT,...] [--port 23000] [--dir NEW] [--plant]
+  run     [--seed 1] [--nodes 7] [--seconds 240] [--rate 500] [--only FAULT,...] [--port FIRST] [--dir NEW] [--plant]
           Founds a network here, loads it, inflicts faults, and checks the record. Keeps its folder if a promise is broken.
           With --plant, it then plants a breach of each promise in the record, and demands that the checker finds it.
   found   --dir NEW --hosts HOST,... [--seed 1] [--seconds 240]
@@ -42,7 +43,7 @@ const text = (fallback) => ({ type: 'string', ...(fallback && { default: fallbac
 const { positionals, values: options } = parseArgs({
   allowPositionals: true,
   options: {
-    seed: text('1'), nodes: text('7'), seconds: text('240'), rate: text('500'), port: text('23000'),
+    seed: text('1'), nodes: text('7'), seconds: text('240'), rate: text('500'), port: text(),
     plant: { type: 'boolean' }, only: text(), dir: text(), hosts: text(), record: text(),
     node: text(), disk: text(), notes: text(), step: text(),
   },
@@ -73,7 +74,8 @@ async function recordDuring(federation, log, path, seed, trouble) {
 const commands = {
   async run() {
     const federation = new Federation(options.dir ?? mkdtempSync(join(tmpdir(), 'outside-')));
-    const loopback = (offset) => `127.0.0.1:${Number(options.port) + offset}`;
+    const firstPort = Number(options.port ?? (await firstOfFreePorts(2 * options.nodes)));
+    const loopback = (offset) => `127.0.0.1:${firstPort + offset}`;
     const places = Array.from({ length: options.nodes }, (_, id) => ({ api: loopback(2 * id), peer: loopback(2 * id + 1) }));
     await federation.found(places);
     const switchboard = new Switchboard();

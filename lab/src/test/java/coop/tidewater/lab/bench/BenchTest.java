@@ -7,36 +7,21 @@ import coop.tidewater.lab.check.Outage;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 class BenchTest {
     @Test
     void realNodesKeepEveryPromiseThroughEveryFault(@TempDir Path folder) throws IOException {
-        Path json = folder.resolve("report.json");
         Path scratch = folder.resolve("scratch");
-        StringWriter output = new StringWriter();
-        int exitCode = new CommandLine(new BenchCommand())
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(
-                        "src/test/resources/every-fault.json",
-                        "--nodes=4",
-                        "--node-heap-mb=256",
-                        "--dir=" + scratch,
-                        "--json=" + json);
+        var run = BenchRun.succeeds(folder, "src/test/resources/every-fault.json", "--nodes=4", "--dir=" + scratch);
 
-        assertThat(exitCode).as(output.toString()).isZero();
-        assertThat(output.toString().strip()).endsWith("every promise kept");
-        JsonNode report = JsonMapper.shared().readTree(Files.readString(json));
+        assertThat(run.output().strip()).endsWith("every promise kept");
+        JsonNode report = run.report();
         assertThat(report.get("offered").asLong()).isBetween(1_200L, 1_600L);
         assertThat(report.get("given_up").asLong()).isZero();
         assertThat(report.at("/batches/0/paid").asLong())
@@ -62,26 +47,19 @@ class BenchTest {
 
     @Test
     void oneRealNodeKeepsEveryPromiseAmongPlayedOnes(@TempDir Path folder) throws IOException {
-        Path json = folder.resolve("report.json");
-        StringWriter output = new StringWriter();
-        int exitCode = new CommandLine(new BenchCommand())
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(
-                        "../workloads/peak.json",
-                        "--nodes=10",
-                        "--real-nodes=1",
-                        "--wan",
-                        "--member-factor=0.001",
-                        "--rate-factor=0.005",
-                        "--time-factor=0.02",
-                        "--state-gb=0.001",
-                        "--node-heap-mb=256",
-                        "--dir=" + folder,
-                        "--json=" + json);
+        var run = BenchRun.succeeds(
+                folder,
+                "../workloads/peak.json",
+                "--nodes=10",
+                "--real-nodes=1",
+                "--wan",
+                "--member-factor=0.001",
+                "--rate-factor=0.005",
+                "--time-factor=0.02",
+                "--state-gb=0.001",
+                "--dir=" + folder);
 
-        assertThat(exitCode).as(output.toString()).isZero();
-        JsonNode report = JsonMapper.shared().readTree(Files.readString(json));
+        JsonNode report = run.report();
         assertThat(report.get("receipted").asLong())
                 .isPositive()
                 .isEqualTo(report.get("offered").asLong());

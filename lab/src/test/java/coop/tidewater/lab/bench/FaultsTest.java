@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
@@ -15,9 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The faults that {@link BenchTest} leaves out, on node processes under load. */
 class FaultsTest {
@@ -61,20 +57,13 @@ class FaultsTest {
     }
 
     private JsonNode keepsEveryPromise(String workload, int nodes) throws IOException {
-        Path json = folder.resolve("report.json");
-        StringWriter output = new StringWriter();
-        int exitCode = new CommandLine(new BenchCommand())
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(
-                        "src/test/resources/" + workload + ".json",
-                        "--nodes=" + nodes,
-                        "--node-heap-mb=256",
-                        "--dir=" + folder.resolve("scratch"),
-                        "--logs=" + folder.resolve("logs"),
-                        "--json=" + json);
-        assertThat(exitCode).as(output.toString()).isZero();
-        JsonNode report = JsonMapper.shared().readTree(Files.readString(json));
+        var run = BenchRun.succeeds(
+                folder,
+                "src/test/resources/" + workload + ".json",
+                "--nodes=" + nodes,
+                "--dir=" + folder.resolve("scratch"),
+                "--logs=" + folder.resolve("logs"));
+        JsonNode report = run.report();
         assertThat(report.get("given_up").asLong()).isZero();
         return report;
     }

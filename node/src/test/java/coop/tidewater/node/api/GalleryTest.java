@@ -7,10 +7,6 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
@@ -20,30 +16,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
-class GalleryTest {
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private ScriptedNode node;
-
-    @BeforeEach
-    void start() throws IOException {
-        node = new ScriptedNode();
-    }
-
-    @AfterEach
-    void stop() {
-        node.close();
-        http.shutdownNow();
-    }
-
+class GalleryTest extends OverHttp {
     @Test
     void aStatementHasEachOfTheAccountsActionsOnceAcrossItsPages() {
         for (int block = 0; block < 3; block++) {
@@ -120,8 +99,7 @@ class GalleryTest {
     }
 
     private HttpResponse<Stream<String>> get(String path, String... headers) {
-        var request = HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + node.api.address().getPort() + path));
+        var request = to(path);
         return http.sendAsync((headers.length > 0 ? request.headers(headers) : request).build(), BodyHandlers.ofLines())
                 .join();
     }

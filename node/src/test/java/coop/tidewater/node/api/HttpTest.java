@@ -16,10 +16,6 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -28,35 +24,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
-class HttpTest {
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private ScriptedNode node;
-
-    @BeforeEach
-    void start() throws IOException {
-        node = new ScriptedNode();
-    }
-
-    @AfterEach
-    void stop() {
-        node.close();
-        http.shutdownNow();
-    }
-
-    private HttpRequest.Builder to(String path) {
-        return HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + node.api.address().getPort() + path));
-    }
-
+class HttpTest extends OverHttp {
     private HttpResponse<String> get(String path) {
         return http.sendAsync(to(path).build(), BodyHandlers.ofString()).join();
     }
