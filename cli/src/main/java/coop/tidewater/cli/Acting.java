@@ -1,5 +1,10 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.Sheet;
+import coop.tidewater.cli.sheet.SheetRun;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;

@@ -1,14 +1,9 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.lab.bench.BenchCommand;
 import coop.tidewater.lab.bench.FleetCommand;
 import coop.tidewater.lab.sim.SimCommand;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -58,27 +53,11 @@ public final class Commons {
 
     /** A subcommand fails by throwing: its message is all that the user sees, unless COMMONS_DEBUG is set. */
     private static int report(Exception failure, CommandLine command) {
-        command.getErr().println("error: " + explain(failure));
+        command.getErr().println("error: " + Words.explain(failure));
         if (System.getenv("COMMONS_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }
         command.getErr().flush();
         return 1;
-    }
-
-    static String explain(Throwable failure) {
-        Throwable cause = failure.getCause();
-        boolean onlyWraps = failure instanceof CompletionException
-                || failure instanceof ExecutionException
-                || failure instanceof UncheckedIOException;
-        if (onlyWraps && cause != null) {
-            return explain(cause);
-        }
-        return switch (failure) {
-            case NoSuchFileException e -> "there is no file " + e.getFile();
-            case FileAlreadyExistsException e -> e.getFile() + " already exists";
-            case AccessDeniedException e -> "no permission to use " + e.getFile();
-            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
-        };
     }
 }

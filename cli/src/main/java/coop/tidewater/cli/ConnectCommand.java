@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;

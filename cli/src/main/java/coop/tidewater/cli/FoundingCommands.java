@@ -2,6 +2,11 @@ package coop.tidewater.cli;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.HexFile;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;

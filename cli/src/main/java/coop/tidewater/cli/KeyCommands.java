@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Member;
 import coop.tidewater.protocol.action.Operation;

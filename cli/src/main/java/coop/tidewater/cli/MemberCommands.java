@@ -1,5 +1,11 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.Sheet;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.HexFile;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.protocol.action.Action;

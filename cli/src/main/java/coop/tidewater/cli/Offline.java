@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.MalformedException;

@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

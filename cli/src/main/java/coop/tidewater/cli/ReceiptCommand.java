@@ -1,5 +1,11 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.ReceiptLog;
+import coop.tidewater.cli.sheet.RunFolder;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.ReceiptFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +47,7 @@ final class ReceiptCommand implements Task {
             session.governance(); // Any read brings the chain of rosters, which the file includes.
             ReceiptFile file = session.client().fileOf(entry.action(), entry.receipt());
             file.verify(session.client().verifier().network());
-            Wallet.write(out, file.bytes());
+            WholeFile.write(out, file.bytes());
         }
         online.home().say(Words.of(entry.action(), entry.receipt()) + "\nThe receipt is verified, and saved in " + out);
     }

@@ -1,5 +1,10 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Evidence;
@@ -48,7 +53,7 @@ final class RosterCommands {
                     .filter(conviction -> conviction.seat() == id)
                     .findFirst()
                     .orElseThrow(() -> new CommandException("node " + id + " was never proved to lie"));
-            Wallet.write(file, session.client().evidenceFor(newest).join().bytes());
+            WholeFile.write(file, session.client().evidenceFor(newest).join().bytes());
             online.home().say("Saved. Anyone can check it with: commons roster check-evidence " + file);
         }
     }

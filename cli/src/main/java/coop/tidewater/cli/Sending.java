@@ -1,5 +1,10 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -40,12 +45,12 @@ final class Sending {
                 .path()
                 .resolve("pending")
                 .resolve(action.id().toString().substring(0, 16) + ".action");
-        Wallet.write(pending, HexFormat.of().formatHex(action.bytes()) + "\n");
+        WholeFile.write(pending, HexFormat.of().formatHex(action.bytes()) + "\n");
         Receipt receipt = await(session, action, pending);
         home.say(Words.of(action, receipt));
         Path file = Objects.requireNonNullElse(
                 receiptFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
-        Wallet.write(file, session.client().fileOf(action, receipt).bytes());
+        WholeFile.write(file, session.client().fileOf(action, receipt).bytes());
         Files.deleteIfExists(pending);
         home.say("The receipt is verified, and saved in " + file);
         if (!receipt.outcome().succeeded()) {

@@ -2,6 +2,9 @@ package coop.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;

@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Statement;
 import coop.tidewater.protocol.action.Action;

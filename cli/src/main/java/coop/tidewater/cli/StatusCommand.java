@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.protocol.api.NodeStatus;

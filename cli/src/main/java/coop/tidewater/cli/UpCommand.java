@@ -1,5 +1,11 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.demo.NodeProcesses;
+import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.config.NodeFolder;

@@ -1,12 +1,12 @@
 /**
- * The {@code commons} command. Start at {@link Commons}; a class named for a command holds it and its options.
+ * The {@code commons} command. Start at {@link Commons}. A class named for a command holds it and its options; those that
+ * many commands share are in {@link Online}, {@link Offline}, {@link Sending} and {@link Acting}.
  *
  * <pre>
- * Shared steps      Home, Online, Offline, Sending, Acting, Session, Task, Words
- * A user's files    Wallet, HexFile
- * Pay runs          Sheet, SheetRun, RunPlan, RunSender, RunResults, RunFolder, ReceiptLog
- * A local network   DemoNetwork, NodeProcesses, Ports
- * The doctor        MachineChecks, Finding
+ * sheet/    pay runs: each row of a CSV file, done once
+ * demo/     the local network of 'commons up'
+ * doctor/   what 'commons doctor' checks
+ * user/     the user's folder of keys, and the words on the user's screen
  * </pre>
  */
 package coop.tidewater.cli;

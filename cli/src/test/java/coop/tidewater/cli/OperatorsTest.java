@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.Address;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;

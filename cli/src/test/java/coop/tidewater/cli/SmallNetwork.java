@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;

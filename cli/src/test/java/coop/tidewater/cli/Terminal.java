@@ -2,6 +2,8 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.user.CommandException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.doctor;
 
 /** One line of what the doctor says. */
-record Finding(Grade grade, String text) {
-    enum Grade {
+public record Finding(Grade grade, String text) {
+    public enum Grade {
         OK,
         WARN,
         FAIL
     }
 
-    static Finding ok(String text) {
+    public static Finding ok(String text) {
         return new Finding(Grade.OK, text);
     }
 
@@ -16,7 +16,7 @@ record Finding(Grade grade, String text) {
         return new Finding(Grade.WARN, text);
     }
 
-    static Finding fail(String text) {
+    public static Finding fail(String text) {
         return new Finding(Grade.FAIL, text);
     }
 }

@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Action;
@@ -9,14 +9,20 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Encoder;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 
-/** Says in plain words what actions do. */
-final class Words {
+/** Says in plain words what actions do, and what has gone wrong. */
+public final class Words {
     private Words() {}
 
-    static String of(Action action, Receipt receipt) {
+    public static String of(Action action, Receipt receipt) {
         return "Position %d: %s %s: %s."
                 .formatted(
                         receipt.position(),
@@ -25,7 +31,7 @@ final class Words {
                         of(action, receipt.outcome()));
     }
 
-    static String of(Operation operation) {
+    public static String of(Operation operation) {
         return switch (operation) {
             case Operation.Transfer transfer ->
                 "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
@@ -48,7 +54,7 @@ final class Words {
         };
     }
 
-    static String of(Change change) {
+    public static String of(Change change) {
         return switch (change) {
             case Change.Admit admit -> "admit " + of(admit.candidate().seat());
             case Change.Replace replace ->
@@ -59,14 +65,14 @@ final class Words {
     }
 
     /** The fingerprint covers all of the seat's keys and its address, and is short enough to read over the phone. */
-    static String of(Seat seat) {
+    public static String of(Seat seat) {
         var out = new Encoder();
         seat.encode(out);
         return "node " + seat.id() + " at " + harmless(seat.address()) + " (fingerprint "
                 + Hash.of(out).toString().substring(0, 32) + ")";
     }
 
-    static String of(Outcome outcome) {
+    public static String of(Outcome outcome) {
         return outcome.succeeded()
                 ? "done"
                 : "NOT done, because " + outcome.verdict().reason();
@@ -86,20 +92,36 @@ final class Words {
                 };
     }
 
-    static String of(Enum<?> constant) {
+    public static String of(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
-    static String credits(long amount) {
+    public static String explain(Throwable failure) {
+        Throwable cause = failure.getCause();
+        boolean onlyWraps = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        if (onlyWraps && cause != null) {
+            return explain(cause);
+        }
+        return switch (failure) {
+            case NoSuchFileException e -> "there is no file " + e.getFile();
+            case FileAlreadyExistsException e -> e.getFile() + " already exists";
+            case AccessDeniedException e -> "no permission to use " + e.getFile();
+            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+        };
+    }
+
+    public static String credits(long amount) {
         return String.format(Locale.ROOT, "%,d %s", amount, amount == 1 ? "credit" : "credits");
     }
 
-    static String time(long millis) {
+    public static String time(long millis) {
         return Instant.ofEpochSecond(millis / 1000).toString();
     }
 
     /** Others' text must not be able to move the cursor, or to pass for a line of ours. */
-    static String harmless(String text) {
+    public static String harmless(String text) {
         return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202a-\\u202e\\u2066-\\u2069]", " ");
     }
 }

@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.user;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
@@ -14,14 +14,14 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** A client for the length of one command. The wallet remembers its position, so reads never go backward between commands. */
-final class Session implements AutoCloseable {
+public final class Session implements AutoCloseable {
     private static final String POSITION = "position";
 
     private final Wallet wallet;
     private final Hash network;
     private final LedgerClient client;
 
-    Session(Wallet wallet, Wallet.Network network, Duration timeout) throws IOException {
+    public Session(Wallet wallet, Wallet.Network network, Duration timeout) throws IOException {
         this.wallet = wallet;
         this.network = network.id();
         this.client = LedgerClient.of(
@@ -29,37 +29,37 @@ final class Session implements AutoCloseable {
         client.haveSeen(wallet.update(network.id(), POSITION, seen -> seen));
     }
 
-    LedgerClient client() {
+    public LedgerClient client() {
         return client;
     }
 
-    <T> Reading<T> read(Query<T> query) {
+    public <T> Reading<T> read(Query<T> query) {
         return client.read(query).join();
     }
 
     /** @param what is named if it is proved not to exist */
-    <T> T find(Query<T> query, String what) {
+    public <T> T find(Query<T> query, String what) {
         Reading<T> reading = read(query);
         return reading.value()
                 .orElseThrow(
                         () -> new CommandException("as of position " + reading.position() + " there is no " + what));
     }
 
-    Governance governance() {
+    public Governance governance() {
         return find(new Query.OfGovernance(), "roster");
     }
 
-    Action sign(Wallet.Key key, Operation operation) throws IOException {
+    public Action sign(Wallet.Key key, Operation operation) throws IOException {
         long account = accountOf(key);
         return new Member(network, account, key.secret(), reserveNumbers(account, key, 1)).sign(operation);
     }
 
-    long accountOf(Wallet.Key key) {
+    public long accountOf(Wallet.Key key) {
         return key.account().or(() -> operatorAccount(key)).orElseGet(() -> wallet.account(key.name()));
     }
 
     /** Gives the first of them. */
-    long reserveNumbers(long account, Wallet.Key key, int count) throws IOException {
+    public long reserveNumbers(long account, Wallet.Key key, int count) throws IOException {
         long free = client.member(account, key.secret()).join().nextNumber();
         // Another command may have signed with the next number, and not have its receipt yet.
         return wallet.update(network, "next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;

@@ -1,5 +1,10 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
@@ -15,9 +20,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Does each row of a {@link Sheet} once, however often it is killed and started again. {@link RunPlan} says why. */
-record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) {
+public record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) {
     /** @param asWell the user's word that the sheet is not an earlier one over again */
-    void perform(boolean asWell) throws IOException, InterruptedException {
+    public void perform(boolean asWell) throws IOException, InterruptedException {
         RunFolder folder = RunFolder.of(home.wallet(), sheet.file());
         try (var _ = folder.lock()) {
             Optional<RunPlan> earlier = folder.plan();

@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.doctor;
 
 import coop.tidewater.node.api.ApiTls;
 import coop.tidewater.node.config.Address;
@@ -29,7 +29,7 @@ import java.util.Objects;
 import org.rocksdb.RocksDB;
 
 /** What the doctor can tell without the network. None of it disturbs a node that is running. */
-record MachineChecks(NodeConfig config) {
+public record MachineChecks(NodeConfig config) {
     private static final long GIGABYTE = 1_000_000_000;
     private static final long MIN_FREE_BYTES = GIGABYTE;
     private static final long ROOMY_FREE_BYTES = 20 * GIGABYTE;
@@ -39,7 +39,7 @@ record MachineChecks(NodeConfig config) {
 
     private static final Duration RENEW_WITHIN = Duration.ofDays(14);
 
-    Finding libraries() {
+    public Finding libraries() {
         RocksDB.loadLibrary();
         BlsSecretKey.generate().sign(Hash.ZERO);
         return SigningKey.isAccelerated()
@@ -47,7 +47,7 @@ record MachineChecks(NodeConfig config) {
                 : Finding.warn("Corretto does not load here, so signatures will cost twice as much");
     }
 
-    Finding keys(Roster roster) throws IOException {
+    public Finding keys(Roster roster) throws IOException {
         NodeKeys keys = NodeKeys.read(config.keyFile());
         if (Files.getPosixFilePermissions(config.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
             return Finding.fail("everyone on this machine can read them: chmod 600 " + config.keyFile());
@@ -58,7 +58,7 @@ record MachineChecks(NodeConfig config) {
                 : Finding.warn("they do not hold " + seat + "; no peer will answer until they are admitted");
     }
 
-    Finding disk() throws IOException {
+    public Finding disk() throws IOException {
         Path folder = config.dataFolder();
         while (!Files.exists(folder)) {
             folder = Objects.requireNonNull(folder.getParent());
@@ -94,7 +94,7 @@ record MachineChecks(NodeConfig config) {
         }
     }
 
-    Finding ports() throws IOException {
+    public Finding ports() throws IOException {
         if (DataFolder.isInUse(config.dataFolder())) {
             return Finding.ok(
                     "the node is running, with clients on " + config.api() + " and peers on " + config.listen());
@@ -109,7 +109,7 @@ record MachineChecks(NodeConfig config) {
         return Finding.ok("the node is not running, and " + config.api() + " and " + config.listen() + " are free");
     }
 
-    Finding certificate() throws IOException, GeneralSecurityException {
+    public Finding certificate() throws IOException, GeneralSecurityException {
         if (config.tls().isEmpty()) {
             return Finding.ok("none: clients use plain HTTP, or a proxy of yours");
         }

@@ -1,7 +1,9 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
@@ -23,25 +25,25 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** A CSV file in which each row asks for one operation. Its first line names the columns; any others are for people. */
-record Sheet(Path file, List<Row> rows) {
+public record Sheet(Path file, List<Row> rows) {
     static final int MAX_COMPLAINTS = 20;
 
     record Row(long line, Operation operation) {}
 
     record Complaint(long line, String problem) {}
 
-    static boolean isNamedBy(String argument) {
+    public static boolean isNamedBy(String argument) {
         return argument.toLowerCase(Locale.ROOT).endsWith(".csv");
     }
 
-    static Sheet ofPayments(Path file) throws IOException {
+    public static Sheet ofPayments(Path file) throws IOException {
         return read(
                 file,
                 List.of("account", "credits"),
                 cells -> new Operation.Transfer(AccountName.parse(cells.get(0)), credits(cells.get(1))));
     }
 
-    static Sheet ofEnrolments(Path file) throws IOException {
+    public static Sheet ofEnrolments(Path file) throws IOException {
         var seen = new HashSet<PublicKey>();
         return read(file, List.of("key"), cells -> {
             require(cells.getFirst().matches("\\p{XDigit}{64}"), "a key is 64 hexadecimal digits");

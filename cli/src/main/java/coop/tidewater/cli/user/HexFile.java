@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,10 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A file of bytes in hexadecimal, which survives being mailed. Lines that start with # are only for people. */
-final class HexFile {
+public final class HexFile {
     private HexFile() {}
 
-    static <T> T read(Path file, String what, Function<byte[], T> decode) throws IOException {
+    public static <T> T read(Path file, String what, Function<byte[], T> decode) throws IOException {
         String hex = new String(Files.readAllBytes(file), UTF_8).replaceAll("(?m)^#.*$|\\s", "");
         try {
             return decode.apply(HexFormat.of().parseHex(hex));
@@ -24,9 +24,9 @@ final class HexFile {
         }
     }
 
-    static void write(Path file, String comment, Consumer<Encoder> encode) throws IOException {
+    public static void write(Path file, String comment, Consumer<Encoder> encode) throws IOException {
         var out = new Encoder();
         encode.accept(out);
-        Wallet.write(file, "# " + comment + "\n" + HexFormat.of().formatHex(out.toBytes()) + "\n");
+        WholeFile.write(file, "# " + comment + "\n" + HexFormat.of().formatHex(out.toBytes()) + "\n");
     }
 }

@@ -1,5 +1,6 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.demo;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.node.config.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,12 +10,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The addresses of a local network's nodes: one for clients and one for peers each. */
-record Ports(List<Address> api, List<Address> peers) {
+public record Ports(List<Address> api, List<Address> peers) {
     private static final int MAX_PORT = 65_535;
     private static final int PEER_PORT_OFFSET = 1000;
 
     /** Clients' ports are exactly those asked for. Peers' ports are any that are free, a little way off. */
-    static Ports claim(int firstPort, int count) {
+    public static Ports claim(int firstPort, int count) {
         if (firstPort < 1 || firstPort > MAX_PORT - count + 1) {
             throw new CommandException("--port is from 1 to " + (MAX_PORT - count + 1));
         }

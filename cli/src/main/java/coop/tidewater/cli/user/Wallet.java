@@ -1,6 +1,4 @@
-package coop.tidewater.cli;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
+package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
@@ -14,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -25,12 +22,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The folder in which the command keeps one user's network, keys and receipts. */
-record Wallet(Path path) {
+public record Wallet(Path path) {
     private static final String NAME_FORM = "[A-Za-z][A-Za-z0-9_-]{0,62}";
 
     /** Whom to trust, and whom to ask. */
-    record Network(Hash id, List<Endpoint> nodes) {
-        static Network plain(Hash id, List<Address> nodes) {
+    public record Network(Hash id, List<Endpoint> nodes) {
+        public static Network plain(Hash id, List<Address> nodes) {
             return new Network(
                     id,
                     nodes.stream().map(node -> Endpoint.parse(node.toString())).toList());
@@ -38,13 +35,13 @@ record Wallet(Path path) {
     }
 
     /** A secret key, and the account that it speaks for once that is known. */
-    record Key(String name, SigningKey secret, Optional<Long> account) {}
+    public record Key(String name, SigningKey secret, Optional<Long> account) {}
 
-    Path networkFile() {
+    public Path networkFile() {
         return path.resolve("client.conf");
     }
 
-    Network network() {
+    public Network network() {
         if (!Files.exists(networkFile())) {
             throw new CommandException(
                     path + " names no network: start one with 'commons up', or use 'commons connect'");
@@ -58,27 +55,27 @@ record Wallet(Path path) {
     }
 
     /** If it is there, its certificates are trusted for TLS instead of the usual authorities. */
-    Path trustedFile() {
+    public Path trustedFile() {
         return path.resolve("trusted.pem");
     }
 
-    List<Endpoint> endpoints(List<String> addresses) {
+    public List<Endpoint> endpoints(List<String> addresses) {
         Optional<Path> trusted = Optional.of(trustedFile()).filter(Files::exists);
         return addresses.stream()
                 .map(address -> Endpoint.parse(address, trusted))
                 .toList();
     }
 
-    void save(Network network) throws IOException {
+    public void save(Network network) throws IOException {
         String nodes = network.nodes().stream().map(Endpoint::toString).collect(Collectors.joining(" "));
-        write(networkFile(), "network = " + network.id() + "\nnodes = " + nodes + "\n");
+        WholeFile.write(networkFile(), "network = " + network.id() + "\nnodes = " + nodes + "\n");
     }
 
-    boolean hasKey(String name) {
+    public boolean hasKey(String name) {
         return name.matches(NAME_FORM) && Files.exists(keyFile(name));
     }
 
-    Key key(String name) {
+    public Key key(String name) {
         if (!hasKey(name)) {
             throw new CommandException("there is no key called " + name + " in " + path + "; see 'commons key list'");
         }
@@ -90,7 +87,7 @@ record Wallet(Path path) {
                 settings.optional("account", AccountName::parse));
     }
 
-    List<Key> keys() throws IOException {
+    public List<Key> keys() throws IOException {
         try (Stream<Path> files = Files.list(Files.createDirectories(path.resolve("keys")))) {
             return files.map(file -> file.getFileName().toString())
                     .filter(name -> name.endsWith(".key"))
@@ -101,7 +98,7 @@ record Wallet(Path path) {
     }
 
     /** Never replaces a key, since a lost one cannot be had back. */
-    Key newKey(String name) throws IOException {
+    public Key newKey(String name) throws IOException {
         if (!name.matches(NAME_FORM)) {
             throw new CommandException("a key's name is a letter, then letters, digits, - and _");
         }
@@ -113,7 +110,7 @@ record Wallet(Path path) {
         return key;
     }
 
-    void link(Key key, long account) throws IOException {
+    public void link(Key key, long account) throws IOException {
         save(new Key(key.name(), key.secret(), Optional.of(account)));
     }
 
@@ -121,7 +118,7 @@ record Wallet(Path path) {
         String account = key.account()
                 .map(number -> "account = " + AccountName.of(number) + "\n")
                 .orElse("");
-        write(
+        WholeFile.write(
                 keyFile(key.name()),
                 "secret = " + HexFormat.of().formatHex(key.secret().seed()) + "\n" + account);
     }
@@ -131,7 +128,7 @@ record Wallet(Path path) {
     }
 
     /** From what a user typed: an account with its check digits, or the name of a key here. */
-    long account(String text) {
+    public long account(String text) {
         if (!text.matches(NAME_FORM)) {
             return AccountName.parse(text);
         }
@@ -142,7 +139,7 @@ record Wallet(Path path) {
     }
 
     /** From what a user typed: a public key in hexadecimal, or the name of a key here. */
-    PublicKey publicKey(String text) {
+    public PublicKey publicKey(String text) {
         return text.matches("\\p{XDigit}{64}")
                 ? PublicKey.fromHex(text)
                 : key(text).secret().publicKey();
@@ -161,24 +158,9 @@ record Wallet(Path path) {
                     Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
             long after = change.applyAsLong(before);
             if (after != before) {
-                write(file, after + "\n");
+                WholeFile.write(file, after + "\n");
             }
             return after;
-        }
-    }
-
-    static void write(Path file, String text) throws IOException {
-        write(file, text.getBytes(UTF_8));
-    }
-
-    /** Whole or not at all, and readable only by its owner, as temporary files are. */
-    static void write(Path file, byte[] bytes) throws IOException {
-        Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-        Path draft = Files.createTempFile(folder, null, null);
-        Files.write(draft, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        try (var entries = FileChannel.open(folder)) {
-            entries.force(true);
         }
     }
 }

@@ -1,5 +1,7 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -66,7 +68,7 @@ final class RunResults {
                 csv.writeRecord(cellsOf(sheet.rows().get(row), results[row]));
             }
         }
-        Wallet.write(file, text.toString());
+        WholeFile.write(file, text.toString());
     }
 
     private static List<String> cellsOf(Sheet.Row row, Result result) {

@@ -1,14 +1,14 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.user;
 
 /** The command cannot do what was asked. The message says why, and if it can, what to do instead. */
-final class CommandException extends RuntimeException {
+public final class CommandException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    CommandException(String message) {
+    public CommandException(String message) {
         super(message);
     }
 
-    CommandException(String message, Throwable cause) {
+    public CommandException(String message, Throwable cause) {
         super(message, cause);
     }
 }

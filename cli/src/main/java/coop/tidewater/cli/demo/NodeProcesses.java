@@ -1,5 +1,7 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.demo;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
@@ -17,7 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The processes of a local network. They end with this one. */
-final class NodeProcesses implements AutoCloseable {
+public final class NodeProcesses implements AutoCloseable {
     private static final int HEAP_MEGABYTES = 1024;
     private static final int CORES = 2;
     private static final int LOG_LINES_SHOWN = 10;
@@ -30,7 +32,7 @@ final class NodeProcesses implements AutoCloseable {
     private final List<Process> processes = new CopyOnWriteArrayList<>();
     private volatile boolean stopping;
 
-    NodeProcesses(List<NodeFolder> folders) throws IOException {
+    public NodeProcesses(List<NodeFolder> folders) throws IOException {
         this.folders = folders;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (NodeFolder folder : folders) {
@@ -39,12 +41,12 @@ final class NodeProcesses implements AutoCloseable {
         }
     }
 
-    long pid(int id) {
+    public long pid(int id) {
         return processes.get(id).pid();
     }
 
     /** Once one node is serving, the others are waited for only briefly: one may have been voted out of the roster. */
-    void awaitServing(Wallet.Network network) throws IOException, InterruptedException {
+    public void awaitServing(Wallet.Network network) throws IOException, InterruptedException {
         try (var transport = new Transport(1)) {
             var nodes = new ArrayList<NodeClient>();
             for (Endpoint endpoint : network.nodes()) {
@@ -93,7 +95,7 @@ final class NodeProcesses implements AutoCloseable {
     }
 
     /** A node that ends is reported and left down: killing one is a good thing to try. */
-    void awaitEnd(Consumer<String> report) throws InterruptedException {
+    public void awaitEnd(Consumer<String> report) throws InterruptedException {
         var ended = new LinkedBlockingQueue<Integer>();
         for (Process process : processes) {
             process.onExit().thenRun(() -> ended.add(processes.indexOf(process)));

@@ -1,5 +1,6 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;

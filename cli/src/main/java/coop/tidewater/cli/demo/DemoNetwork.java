@@ -1,5 +1,7 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.demo;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
@@ -24,8 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The files of a network to try things on: its nodes, and beside them a wallet with everybody's keys. */
-final class DemoNetwork {
-    static final List<String> MEMBERS = List.of("alice", "bob", "carol", "steward");
+public final class DemoNetwork {
+    public static final List<String> MEMBERS = List.of("alice", "bob", "carol", "steward");
 
     private static final long FOUNDING_CREDITS = 1000;
     private static final int COOP = 0;
@@ -33,13 +35,13 @@ final class DemoNetwork {
     private final Wallet wallet;
     private final NetworkFolder folder;
 
-    DemoNetwork(Wallet wallet) {
+    public DemoNetwork(Wallet wallet) {
         this.wallet = wallet;
         this.folder = new NetworkFolder(wallet.path());
     }
 
     /** Empty if the folder is free for a new network. */
-    Optional<Genesis> genesis() throws IOException {
+    public Optional<Genesis> genesis() throws IOException {
         if (Files.exists(wallet.networkFile()) && Files.exists(folder.node(0).configFile())) {
             return Optional.of(NodeConfig.read(folder.node(0).configFile()).readGenesis());
         }
@@ -52,7 +54,7 @@ final class DemoNetwork {
         return Optional.empty();
     }
 
-    List<NodeFolder> found(Ports ports) throws IOException {
+    public List<NodeFolder> found(Ports ports) throws IOException {
         List<NodeKeys> keys =
                 Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
         var seats = new ArrayList<Seat>();
@@ -98,7 +100,7 @@ final class DemoNetwork {
     }
 
     /** The roster's addresses are fixed, so where a port has changed the nodes are told of a detour. */
-    List<NodeFolder> resume(Genesis genesis, Ports ports) throws IOException {
+    public List<NodeFolder> resume(Genesis genesis, Ports ports) throws IOException {
         var extra = new HashMap<>(otherNodes(ports));
         for (Seat seat : genesis.roster().seats()) {
             String address = ports.peers().get(seat.id()).toString();

@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  * A run's receipts, one a line in Base64, as they came. Nothing depends on it for safety: a line that is lost or torn is
  * passed over, and its row is asked about again.
  */
-final class ReceiptLog implements Closeable {
-    record Entry(int row, Action action, Receipt receipt) {}
+public final class ReceiptLog implements Closeable {
+    public record Entry(int row, Action action, Receipt receipt) {}
 
     private final FileChannel file;
     private final Writer lines;
@@ -36,7 +36,7 @@ final class ReceiptLog implements Closeable {
         lines = new BufferedWriter(Channels.newWriter(file, ISO_8859_1));
     }
 
-    static void read(Path path, Consumer<Entry> reader) throws IOException {
+    public static void read(Path path, Consumer<Entry> reader) throws IOException {
         if (Files.exists(path)) {
             try (Stream<String> written = Files.lines(path, ISO_8859_1)) {
                 written.forEach(line -> parse(line).ifPresent(reader));

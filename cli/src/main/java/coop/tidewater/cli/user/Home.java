@@ -1,4 +1,4 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.user;
 
 import java.nio.file.Path;
 import picocli.CommandLine.Model.CommandSpec;
@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The option that says where the user's {@link Wallet} is, and the way to the user's screen. */
-final class Home {
+public final class Home {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -17,11 +17,11 @@ final class Home {
             description = "The folder of keys and receipts (default: COMMONS_DIR, or else .commons).")
     private Path folder;
 
-    Wallet wallet() {
+    public Wallet wallet() {
         return new Wallet(folder);
     }
 
-    void say(String line) {
+    public void say(String line) {
         command.commandLine().getOut().println(line);
         command.commandLine().getOut().flush();
     }

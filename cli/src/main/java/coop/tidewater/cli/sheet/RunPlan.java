@@ -1,5 +1,6 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
@@ -44,7 +45,7 @@ record RunPlan(Hash network, long account, Hash sheet, long highestNumber, long 
     }
 
     void write(Path file) throws IOException {
-        Wallet.write(file, """
+        WholeFile.write(file, """
                 # This is what keeps a row from being done twice. Do not delete it.
                 network = %s
                 account = %s

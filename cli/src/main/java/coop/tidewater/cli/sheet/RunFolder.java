@@ -1,5 +1,7 @@
-package coop.tidewater.cli;
+package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,8 +13,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What a wallet remembers of the run of one {@link Sheet}, under the name of its file. */
-record RunFolder(Path path) {
-    static RunFolder of(Wallet wallet, Path sheet) {
+public record RunFolder(Path path) {
+    public static RunFolder of(Wallet wallet, Path sheet) {
         return new RunFolder(wallet.path().resolve("runs").resolve(sheet.getFileName()));
     }
 
@@ -20,12 +22,12 @@ record RunFolder(Path path) {
         return path.resolve("plan");
     }
 
-    Path receiptsFile() {
+    public Path receiptsFile() {
         return path.resolve("receipts");
     }
 
     /** It is written once every row has its answer. */
-    Path resultsFile() {
+    public Path resultsFile() {
         return path.resolve("results.csv");
     }
 

@@ -1,0 +1,105 @@
+package coop.tidewater.cli.doctor;
+
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.Reading;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * What the doctor learns from other machines.
+ *
+ * @param newest empty if no node answered
+ */
+public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    /** The newest block is always a little old, so a clock may seem further ahead than behind. */
+    private static final Duration MAX_AHEAD = Duration.ofSeconds(10);
+
+    private static final Duration MAX_BEHIND = Duration.ofSeconds(2);
+    private static final int MAX_NAMED_PEERS = 10;
+
+    public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> nodes) {
+        try (var client = LedgerClient.of(genesis.hash(), nodes, new Patience(TIMEOUT.dividedBy(5), TIMEOUT))) {
+            Optional<Reading<Governance>> newest = client.read(new Query.OfGovernance())
+                    .thenApply(Optional::of)
+                    .exceptionally(_ -> Optional.empty())
+                    .join();
+            return new NetworkChecks(config, genesis, newest);
+        }
+    }
+
+    public Roster roster() {
+        return newest.flatMap(Reading::value).map(Governance::roster).orElse(genesis.roster());
+    }
+
+    /** A block's time is the median of many nodes' clocks, and is certified. */
+    public Finding clock() {
+        if (newest.isEmpty()) {
+            return Finding.warn(
+                    "no node answered, so the clock is unchecked and the roster is the genesis's; try --node");
+        }
+        long aheadMillis = System.currentTimeMillis()
+                + config.clockOffsetMillis()
+                - newest.get().block().timeMillis();
+        String text = String.format(
+                Locale.ROOT,
+                "%.1f s %s the newest block",
+                Math.abs(aheadMillis) / 1e3,
+                aheadMillis < 0 ? "behind" : "ahead of");
+        if (-aheadMillis > MAX_BEHIND.toMillis()) {
+            return Finding.warn(text + "; turn on NTP");
+        }
+        return aheadMillis > MAX_AHEAD.toMillis()
+                ? Finding.warn(text + ": either this clock is wrong, or the network stands still")
+                : Finding.ok(text);
+    }
+
+    public Finding peers() {
+        Roster roster = roster();
+        List<String> others = roster.seats().stream()
+                .filter(seat -> seat.id() != config.id())
+                .map(seat -> config.detours().containsKey(seat.id())
+                        ? config.detours().get(seat.id()).toString()
+                        : seat.address())
+                .toList();
+        List<String> silent = others.stream()
+                .gather(Gatherers.mapConcurrent(
+                        Roster.MAX_SEATS,
+                        address -> takesCalls(address) ? Optional.<String>empty() : Optional.of(address)))
+                .flatMap(Optional::stream)
+                .toList();
+        String text = (others.size() - silent.size()) + " of " + others.size() + " take calls";
+        if (silent.isEmpty()) {
+            return Finding.ok(text);
+        }
+        text += silent.stream()
+                .limit(MAX_NAMED_PEERS)
+                .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
+        return roster.size() - silent.size() < Roster.supermajority(roster.size())
+                ? Finding.fail(text + ". That is too few to order anything")
+                : Finding.warn(text);
+    }
+
+    private static boolean takesCalls(String address) {
+        try (var socket = new Socket()) {
+            socket.connect(Address.parse(address).resolve(), (int) TIMEOUT.toMillis());
+            return true;
+        } catch (IOException | IllegalArgumentException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package coop.tidewater.cli.user;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Writes a file whole or not at all, durably, and readable only by its owner, as temporary files are. */
+public final class WholeFile {
+    private WholeFile() {}
+
+    public static void write(Path file, String text) throws IOException {
+        write(file, text.getBytes(UTF_8));
+    }
+
+    public static void write(Path file, byte[] bytes) throws IOException {
+        Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        Path draft = Files.createTempFile(folder, null, null);
+        Files.write(draft, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+    }
+}
