@@ -3,7 +3,7 @@
  *
  * <pre>
  * What to run     Plan, PlanOptions, NodeOptions, Founder, Output
- * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Ports, Scratch, Shell
+ * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, Ports, Scratch, Shell
  * Many machines   FleetCommand and its subcommands, Hosts
  * The clients     ClientMachine, Endpoint, Meter
  * The faults      Timeline, Saboteur, Part, Departures, Operators

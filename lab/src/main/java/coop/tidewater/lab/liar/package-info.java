@@ -1,0 +1,12 @@
+/**
+ * The lies of docs/SECURITY.md, for the simulator and for real processes alike. Start at {@link Middleman}.
+ *
+ * <pre>
+ * A liar's means   Middleman, Insider, Impostor, Ghostwriter, Stash
+ * Lies to peers    Forker, Twist, ForkBomb, Forger, Withholder, Hoarder, Flooder, Tricks
+ * Lies to clients  Swindle
+ * The network      VoteSplitter
+ * A real process   LyingNode, Order, FalseClock
+ * </pre>
+ */
+package coop.tidewater.lab.liar;
