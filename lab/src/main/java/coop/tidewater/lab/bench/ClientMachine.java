@@ -181,13 +181,16 @@ final class ClientMachine implements AutoCloseable {
             }
             return new ShareRecord.Order(0, 0, Map.of());
         }
+        progress.accept("%d nodes serve position %,d".formatted(current.size(), finalPosition));
         audit.compareStateHashes(current, finalPosition);
         Balances balances = new Balances(
                 IntStream.range(0, plan.cast().accounts())
                         .mapToLong(plan.cast()::startingCredits)
                         .toArray(),
                 findings);
+        progress.accept("reading every balance");
         long readPosition = audit.readBalances(current, finalPosition, balances);
+        progress.accept("reading the order");
         OrderCheck check = new OrderCheck(history, findings);
         FinalOrder order = new FinalOrder(stage, current, genesis.get().header(), check, balances, findings);
         order.followTo(readPosition, history.highestHeight());

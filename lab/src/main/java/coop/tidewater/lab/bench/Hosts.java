@@ -2,9 +2,10 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.node.config.Address;
 import java.util.List;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
-/** Where a fleet's nodes are. Node i is on host i mod the number of hosts, and a host's nodes take two ports each in turn. */
+/** Where a fleet's nodes are. Node i is on host i mod the number of hosts, and a host's nodes take two ports each in turn. A host may be named twice. */
 final class Hosts {
     private static final String EVERY_INTERFACE = "0.0.0.0";
 
@@ -23,7 +24,10 @@ final class Hosts {
     private int firstPort = 8700;
 
     Address api(int node) {
-        return Address.parse(names.get(node % names.size()) + ":" + (firstPort + 2 * (node / names.size())));
+        long earlier = IntStream.range(0, node)
+                .filter(other -> areTogether(node, other))
+                .count();
+        return Address.parse(nameOf(node) + ":" + (firstPort + 2 * earlier));
     }
 
     Address peer(int node) {
@@ -31,7 +35,11 @@ final class Hosts {
     }
 
     boolean areTogether(int node, int otherNode) {
-        return node % names.size() == otherNode % names.size();
+        return nameOf(node).equals(nameOf(otherNode));
+    }
+
+    private String nameOf(int node) {
+        return names.get(node % names.size());
     }
 
     /** What to bind in order to be reached at that address. A rehearsal on loopback stays on loopback. */

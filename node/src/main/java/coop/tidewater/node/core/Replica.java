@@ -165,11 +165,8 @@ public final class Replica {
         if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
             return Submission.STALLED;
         }
-        if (manner == Manner.BULK && outbox.brakes(chain.unappliedMillis())) {
-            return Submission.OVERLOADED;
-        }
         boolean keepsUp = chain.unappliedMillis() <= MAX_BACKLOG_MILLIS && chain.backlogMillis() <= MAX_LAG_MILLIS;
-        return keepsUp && outbox.add(item, manner == Manner.REPEAT) ? Submission.TAKEN : Submission.OVERLOADED;
+        return keepsUp && outbox.add(item, manner, chain.unappliedMillis()) ? Submission.TAKEN : Submission.OVERLOADED;
     }
 
     /** The item has its receipt, or can never have one. */

@@ -7,7 +7,7 @@
  *   what it is given   Start, Settings, Pace, ReplayLimit, Manner
  *   what it reports    Submission, Progress, Glimpse, Tally
  * Messages             Message, Sketch, Vouch, Want, SlotCodec, Limits
- * Actions going in     Outbox, Cargo, Uplink, Brake
+ * Actions going in     Outbox, Outgoing, Dispatches, Cargo, Uplink, Brake
  *   their copies       Sightings, Rendezvous
  * One roster's graph   Epoch, Tips
  *   own events         Gate, Author, Tempo, Gossip
