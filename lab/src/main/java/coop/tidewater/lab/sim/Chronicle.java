@@ -5,10 +5,8 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Tally;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** What an onlooker notes down during a run. */
@@ -46,14 +44,11 @@ final class Chronicle {
         }
     }
 
-    /** When a node that was down first served again within a block of the others, and what it had received by then. */
-    record Comeback(long micros, long bytesIn) {}
-
     private final World world;
     private final Consumer<Second> onlooker;
     private final List<Second> seconds = new ArrayList<>();
     private final List<Meters> aroundPeak = new ArrayList<>();
-    private final Map<Integer, Comeback> comebacks = new TreeMap<>();
+    private final Comebacks comebacks;
     private int maxEventsHeld;
     private long eventsHeldInAll;
     private long lastGrowthMicros;
@@ -63,6 +58,7 @@ final class Chronicle {
     Chronicle(World world, Consumer<Second> onlooker) {
         this.world = world;
         this.onlooker = onlooker;
+        this.comebacks = new Comebacks(world);
     }
 
     void peakBegins() {
@@ -91,9 +87,7 @@ final class Chronicle {
         } else if (receipts > receiptsWhenHealed) {
             receiptsResumedMicros = Math.min(receiptsResumedMicros, nowMicros);
         }
-        if (nowMicros > world.plan().healedMicros() && world.plan().healedMicros() > 0) {
-            noteComebacks(nowMicros);
-        }
+        comebacks.look(nowMicros);
         if (nowMicros % Micros.PER_SECOND == 0) {
             seconds.add(new Second(
                     seconds.size(),
@@ -107,24 +101,8 @@ final class Chronicle {
         }
     }
 
-    private void noteComebacks(long nowMicros) {
-        for (Machine machine : world.honestMachines()) {
-            if (!comebacks.containsKey(machine.id())
-                    && world.plan().isUnderFault(machine.id(), world.plan().healedMicros() - 1)
-                    && machine.progress().filter(Chronicle::isAbreast).isPresent()) {
-                comebacks.put(
-                        machine.id(),
-                        new Comeback(nowMicros, machine.port().downlink().bytes()));
-            }
-        }
-    }
-
-    private static boolean isAbreast(Progress node) {
-        return node.isCurrent() && node.certifiedHeight() >= node.networkHeight() - 1;
-    }
-
-    Collection<Comeback> comebacks() {
-        return comebacks.values();
+    Comebacks comebacks() {
+        return comebacks;
     }
 
     List<Second> seconds() {

@@ -46,16 +46,7 @@ record Details(World world, Chronicle chronicle, Waits waits) {
         }
         if (!chronicle.comebacks().isEmpty()) {
             json.set("untroubled_entry_wait_ms", Json.of(waits.untroubledEntry));
-            json.putObject("comebacks")
-                    .put("nodes", chronicle.comebacks().size())
-                    .set(
-                            "seconds_to_serve",
-                            Json.medianAndMax(chronicle.comebacks().stream()
-                                    .mapToDouble(back -> Micros.toSeconds(back.micros() - plan.healedMicros()))))
-                    .set(
-                            "mb_received_by_then",
-                            Json.medianAndMax(
-                                    chronicle.comebacks().stream().mapToDouble(back -> back.bytesIn() / 1e6)));
+            json.set("comebacks", chronicle.comebacks().toJson());
         }
         addTimeline(json.putArray("timeline"));
         return json;

@@ -17,7 +17,9 @@ import java.util.random.RandomGenerator;
 record FalseDonor(RandomGenerator random) implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        if (!(message instanceof Message.Answer answer) || random.nextBoolean()) {
+        if (message instanceof Message.Slice slice && random.nextBoolean()) {
+            links.pass(peer, new Message.Slice(slice.height(), new byte[slice.bytes().length]));
+        } else if (!(message instanceof Message.Answer answer) || random.nextBoolean()) {
             links.pass(peer, message);
         } else if (random.nextInt(4) > 0) {
             links.pass(peer, falsify(answer));

@@ -26,6 +26,8 @@ enum Scenario {
     PEAK,
     /** As many nodes as may be are killed as the peak begins, and restart as it ends. */
     THIRD_DOWN,
+    /** The same, but the peak is three times as long, so that it goes on while they come back. */
+    THIRD_BACK,
     /** As many nodes as may be send everything 400 ms late. */
     SLOW_THIRD,
     /** Every link loses 1% of its segments. */
@@ -54,6 +56,8 @@ enum Scenario {
     /** The stall is this many times as long as the peak would be. */
     private static final int STALL_PEAKS = 20;
 
+    private static final int THIRD_BACK_PEAKS = 3;
+
     private static final long START_MICROS = Micros.ofSeconds(5);
     private static final double AROUND_STALL_SECONDS = 10;
 
@@ -67,8 +71,9 @@ enum Scenario {
     Workload workload(Path folder, double peakSeconds) {
         Workload peak = Workload.read(folder.resolve(this == LIARS ? "liars.json" : "peak.json"));
         if (this != STALL) {
-            double timeFactor =
-                    peakSeconds / peak.phases().get(peak.peakPhase()).seconds();
+            double timeFactor = (this == THIRD_BACK ? THIRD_BACK_PEAKS : 1)
+                    * peakSeconds
+                    / peak.phases().get(peak.peakPhase()).seconds();
             return new Scaling(1, 1, timeFactor, OptionalDouble.empty()).apply(peak);
         }
         Workload.Phase normal = peak.phases().getFirst();
@@ -98,9 +103,12 @@ enum Scenario {
         long fromMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(1));
         long untilMicros = START_MICROS + Micros.ofSeconds(population.workload().startSeconds(2));
         List<Plan.Spell> spells = troubles(nodes, watched, new SplittableRandom(seed).split()).stream()
-                .map(trouble -> this == RETURN
-                        ? new Plan.Spell(START_MICROS, fromMicros + (untilMicros - fromMicros) / 6, trouble)
-                        : new Plan.Spell(fromMicros, untilMicros, trouble))
+                .map(trouble -> switch (this) {
+                    case RETURN -> new Plan.Spell(START_MICROS, fromMicros + (untilMicros - fromMicros) / 6, trouble);
+                    case THIRD_BACK ->
+                        new Plan.Spell(fromMicros, fromMicros + (untilMicros - fromMicros) / THIRD_BACK_PEAKS, trouble);
+                    default -> new Plan.Spell(fromMicros, untilMicros, trouble);
+                })
                 .toList();
         return new Plan(
                 seed,
@@ -140,7 +148,7 @@ enum Scenario {
             case FORK -> List.of(Trouble.Lie.of(new Fault.Fork(3), third));
             case WITHHOLD -> List.of(Trouble.Lie.of(new Fault.Withhold(), third));
             case HOARD -> List.of(new Trouble.Lie(third, "hoarding", insider -> new Hoarder(insider, 2, 10)));
-            case THIRD_DOWN -> List.of(new Trouble.Crash(third, false));
+            case THIRD_DOWN, THIRD_BACK -> List.of(new Trouble.Crash(third, false));
             case RETURN ->
                 List.of(new Trouble.LostDisk(
                         shuffled.subList(0, Math.max(1, nodes / 10)), Trouble.LostDisk.Loss.WRONG_RECORD));

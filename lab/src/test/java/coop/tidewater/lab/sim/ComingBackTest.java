@@ -9,6 +9,7 @@ import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -61,6 +62,33 @@ class ComingBackTest {
             long lastBefore = roundsOfLife(life - 1).max().orElseThrow();
             assertThat(roundsOfLife(life).min().orElseThrow()).isGreaterThanOrEqualTo(lastBefore + 2);
         }
+    }
+
+    @Test
+    void aLongAnswerComesInSlicesAndNoBlockIsFetchedTwice() {
+        var slices = new ArrayList<Message.Slice>();
+        var seesNoSnapshots = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (message instanceof Message.Slice slice) {
+                    slices.add(slice);
+                }
+                if (!(message instanceof Message.Offer)) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
+        Result result = script.withLongPosts()
+                .during(3, 25, new Trouble.Crash(ONLY_RETURNER, false))
+                .during(24, 30, new Trouble.Lie(ONLY_RETURNER, _ -> seesNoSnapshots))
+                .run(30);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(slices)
+                .extracting(slice -> slice.height() + " " + Hash.of(slice.bytes()))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+        assertThat(result.counts().of(Tally.Mark.BLOCKS_REJECTED)).isZero();
     }
 
     /** Only a liar gets the node's last events before it loses them. It hands them back once the node is signing again. */

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 final class Script {
     private static final String WORKLOAD = """
             {"name": "script", "seed": 1, "members": 40, "spaces": 4, "coops": 4, "coop_skew": 0, "state_gb": 0,
-             "mix": {"transfer": 0.8, "post": 0.2}, "senders": 40, "post_bytes": {"median": 120, "p99": 1100},
+             "mix": {"transfer": 0.8, "post": 0.2}, "senders": 40, "post_bytes": %s,
              "zipf": {"senders": 0, "recipients": 0, "spaces": 0, "entry_nodes": 0}, "home_share": 0,
              "reads_per_action": 0, "old_reads": 0, "confirm": 0.1, "hostile": {},
              "retry": {"after": 2, "fanout": 2, "give_up": 3600},
@@ -27,6 +27,7 @@ final class Script {
     private final List<Plan.Spell> spells = new ArrayList<>();
 
     private final List<Membership.Motion> motions = new ArrayList<>();
+    private String postBytes = "{\"median\": 120, \"p99\": 1100}";
     private Rules rules = Rules.STANDARD;
     private Genesis.Discipline discipline = Genesis.Discipline.STANDARD;
 
@@ -49,6 +50,11 @@ final class Script {
         return this;
     }
 
+    Script withLongPosts() {
+        postBytes = "{\"median\": 12000, \"p99\": 16000}";
+        return this;
+    }
+
     Script withoutSuspension() {
         discipline = Genesis.Discipline.OFF;
         return this;
@@ -64,7 +70,7 @@ final class Script {
     }
 
     Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
-        var population = new Population(Workload.parse(WORKLOAD.formatted(seconds)), nodes);
+        var population = new Population(Workload.parse(WORKLOAD.formatted(postBytes, seconds)), nodes);
         var plan = new Plan(
                 seed,
                 population,

@@ -27,6 +27,11 @@ final class CatchUp {
     private static final int PATIENCE_MILLIS = 1_000;
 
     private static final int TIMEOUT_MILLIS = 2_000;
+    private static final int MAX_TIMEOUT_MILLIS = 5_000;
+
+    /** An answer that is arriving at this rate is waited for. To ask another peer would be to fetch it twice. */
+    private static final int MIN_BYTES_PER_MILLI = 1_000;
+
     private static final int SHUN_MILLIS = 5_000;
     private static final int SURVEY_MILLIS = 20;
 
@@ -34,6 +39,11 @@ final class CatchUp {
     private static final int MAX_UNAPPLIED_BLOCKS = 32;
 
     private static final int MAX_ASKS = 8;
+    private static final int MIN_ASKS = 3;
+
+    /** Long blocks are asked for in fewer stretches, or they would queue on this node's link, ahead of its gossip. */
+    private static final int MAX_ASKED_BYTES = 10 << 20;
+
     private static final int MAX_ASKS_PER_PEER = 2;
     private static final int MAX_BLOCKS_AHEAD = 4096;
     /** With this much waiting for its turn, only the very next block is asked for or taken. */
@@ -41,7 +51,7 @@ final class CatchUp {
 
     private static final long UNKNOWN = Long.MAX_VALUE;
 
-    private record Ask(Peer peer, int count, long millis) {}
+    private record Ask(Peer peer, int count, long millis, long dueMillis) {}
 
     private record Arrival(Peer peer, Block block) {}
 
@@ -51,6 +61,8 @@ final class CatchUp {
     private final NavigableMap<Long, Ask> asks = new TreeMap<>();
     /** By height, and not checked yet. */
     private final NavigableMap<Long, Arrival> arrivals = new TreeMap<>();
+
+    private final Slices slices = new Slices();
 
     private long arrivedBytes;
     private double usualBlockBytes = Message.Blocks.TARGET_BYTES / 4.0;
@@ -93,7 +105,7 @@ final class CatchUp {
         return (long) Math.ceil(Math.max(0, lagBlocks()) * chain.usualMillis());
     }
 
-    private long lagBlocks() {
+    long lagBlocks() {
         return honestHeight - chain.certified().height();
     }
 
@@ -116,7 +128,7 @@ final class CatchUp {
         surveyedMillis = now;
         survey();
         for (Ask ask : List.copyOf(asks.values())) {
-            if (!ask.peer.isConnected || now - ask.millis > TIMEOUT_MILLIS) {
+            if (!ask.peer.isConnected || now > ask.dueMillis) {
                 shun(ask.peer);
             }
         }
@@ -133,8 +145,9 @@ final class CatchUp {
         if (isKeepingUp || chain.isSuspended()) {
             return;
         }
+        int maxAsks = Math.clamp((long) (MAX_ASKED_BYTES / usualBlockBytes), MIN_ASKS, MAX_ASKS);
         long height = firstUnaskedFrom(next);
-        while (height <= last && (height == next || asks.size() < MAX_ASKS) && ask(height)) {
+        while (height <= last && (height == next || asks.size() < maxAsks) && ask(height)) {
             height = firstUnaskedFrom(height);
         }
     }
@@ -167,7 +180,7 @@ final class CatchUp {
         for (Long taken : Arrays.asList(asks.higherKey(height), arrivals.higherKey(height))) {
             count = taken == null ? count : Math.min(count, taken - height);
         }
-        asks.put(height, new Ask(peer, (int) count, now));
+        asks.put(height, new Ask(peer, (int) count, now, now + TIMEOUT_MILLIS));
         peer.blocksOwed++;
         context.effects().send(peer.id, new Message.Fetch(height, chain.nextHeight(), (int) count));
         return true;
@@ -182,8 +195,27 @@ final class CatchUp {
         return asks.values().stream().filter(ask -> ask.peer == peer).count();
     }
 
+    void disconnected(int peer) {
+        slices.forget(peer);
+    }
+
+    void receive(int from, Message.Slice slice) {
+        Peer peer = context.peers().get(from);
+        if (peer.blocksOwed > 0) {
+            slices.keep(from, slice);
+            asks.replaceAll((_, ask) -> ask.peer == peer ? extended(ask, slice.bytes().length) : ask);
+        }
+    }
+
+    /** Not without end, since a slice may be junk. */
+    private static Ask extended(Ask ask, int bytes) {
+        long dueMillis = Math.min(ask.dueMillis + bytes / MIN_BYTES_PER_MILLI, ask.millis + MAX_TIMEOUT_MILLIS);
+        return new Ask(ask.peer, ask.count, ask.millis, dueMillis);
+    }
+
     /** An answer that comes late is still taken, or a thin link could never catch up. */
-    void receive(int from, Message.Blocks answer) {
+    void receive(int from, Message.Blocks ending) {
+        Message.Blocks answer = slices.join(from, ending);
         Peer peer = context.peers().get(from);
         if (peer.blocksOwed == 0) {
             return;

@@ -21,10 +21,8 @@ final class Epoch implements Intake.Listener {
     /** A peer whose newest event is no more than this many rounds old is keeping up. */
     private static final int LIVELY_ROUNDS = 1;
 
-    /** With no certificate anywhere for this long, the network may be waiting for this node. */
-    private static final int NEEDED_AFTER_MILLIS = 2_000;
-
-    private static final int HEAVY_BLOCK_ACTIONS = 2_000;
+    /** Or, while the graph is behind, one that has pushed an event this lately. */
+    private static final int LIVELY_MILLIS = 2_000;
 
     /** What the epoch's parts have in common. */
     record Parts(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Chain chain, Outbox outbox) {}
@@ -41,6 +39,7 @@ final class Epoch implements Intake.Listener {
     private final Gate gate;
     private final Vouching vouching;
     private final Forkers forkers;
+    private final Rejoining rejoining;
     private final int self;
 
     /** Absent if this node has no seat. */
@@ -84,6 +83,7 @@ final class Epoch implements Intake.Listener {
         gossip = new Gossip(parts, relays, this::signedRound);
         vouching = new Vouching(parts);
         forkers = new Forkers(parts);
+        rejoining = new Rejoining(parts);
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
@@ -168,6 +168,7 @@ final class Epoch implements Intake.Listener {
         if (sketch.epoch() == roster.epoch() && !chain.isSuspended()) {
             if (sketch.ref().creator() == roster.creatorOf(peer)) {
                 relays.heardFrom(sketch.ref().creator());
+                context.peers().get(peer).pushedMillis = context.nowMillis();
             }
             intake.receive(peer, sketch);
         }
@@ -226,7 +227,8 @@ final class Epoch implements Intake.Listener {
         }
         if (!event.payload().isEmpty()) {
             vouching.admitted(event);
-            if (!tips.isForker(event.creator())) {
+            // A node that rejoins admits the whole depth of the graph at once, which says nothing of the present load.
+            if (!tips.isForker(event.creator()) && event.round() >= certifiedRound) {
                 outbox.admitted(context.peers().get(roster.seat(event.creator()).id()), event);
             }
             if (author != null) {
@@ -258,21 +260,7 @@ final class Epoch implements Intake.Listener {
         next = Math.min(
                 next,
                 outbox.tick(new Outbox.View(roster, round, chain.certifiedRound(), isAuthoring(), this::isLively)));
-        return Math.min(next, Math.min(intake.tick(pullFromRound(catchUp)), gossip.tick()));
-    }
-
-    /**
-     * Pulling a long absence's events at the peak would take more of the peers' links than they have. While they manage
-     * without this node, it only keeps what it hears, and waits for the floor to pass the rest.
-     */
-    private long pullFromRound(CatchUp catchUp) {
-        if (!catchUp.isCurrent()) {
-            return Long.MAX_VALUE;
-        }
-        boolean isFarBehind = graph.highestRound() < chain.certifiedRound() - context.depth() / 3;
-        boolean isNeeded =
-                catchUp.lagMillis() == 0 && context.nowMillis() - chain.certifiedMillis() > NEEDED_AFTER_MILLIS;
-        return isFarBehind && !isNeeded && chain.usualActions() >= HEAVY_BLOCK_ACTIONS ? chain.certifiedRound() - 1 : 0;
+        return Math.min(next, Math.min(intake.tick(rejoining.roundsToPull(catchUp)), gossip.tick()));
     }
 
     private void raiseFloor() {
@@ -300,12 +288,13 @@ final class Epoch implements Intake.Listener {
         }
     }
 
-    /** A node that is only following blocks sees nobody's events, and goes by the peer's claims instead. */
+    /** A node that is only following blocks admits nobody's events, and goes by what the peer sends instead. */
     private boolean isLively(Peer peer) {
         int creator = roster.creatorOf(peer.id);
         Event tip = tips.of(creator);
         return graph.highestRound() < chain.certifiedRound()
                 ? peer.height >= chain.certified().height() - LIVELY_ROUNDS
+                        && context.nowMillis() - peer.pushedMillis <= LIVELY_MILLIS
                 : tip != null
                         && tip.round() >= graph.highestRound() - LIVELY_ROUNDS
                         && tips.mayName(creator, context.nowMillis());

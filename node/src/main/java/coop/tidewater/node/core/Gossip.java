@@ -63,7 +63,7 @@ final class Gossip {
                 .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
                 .mapToInt(peer -> peer.id)
                 .toArray();
-        uplink.pushesTo(peers.length);
+        uplink.pushesTo(peers.length, tips.countFrom(own.round() - 2, context.nowMillis()));
         context.effects().broadcast(peers, Sketch.bare(own));
         if (vouch != null) {
             context.effects().broadcast(peers, vouch);

@@ -390,6 +390,7 @@ final class Intake {
     /** Raises the floor, which may be all that some orphans were waiting for. */
     void certifiedThrough(long round) {
         long floor = Math.max(0, round - context.depth());
+        orphans.holdTheGraph(Rejoining.isFarBehind(graph, round, context.depth()));
         List<Orphan> low =
                 orphans.where(orphan -> orphan.round() <= floor + Author.oldestParentRounds(context.depth()));
         for (long dropped = graph.floor();
@@ -430,7 +431,7 @@ final class Intake {
         return tips.isForker(orphan.sketch.ref().creator()) ? FORKERS_GRACE_MILLIS : MAX_WAIT_MILLIS;
     }
 
-    long tick(long pullFromRound) {
+    long tick(Rejoining.Rounds toPull) {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
@@ -448,6 +449,6 @@ final class Intake {
         if (now >= reconsiderMillis && now - reconsideredMillis >= RECONSIDER_MILLIS) {
             reconsider();
         }
-        return repair.tick(pullFromRound);
+        return repair.tick(toPull);
     }
 }

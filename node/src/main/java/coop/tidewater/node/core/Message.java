@@ -29,6 +29,7 @@ public sealed interface Message
                 Message.Parcel,
                 Message.Declined,
                 Message.Share,
+                Message.Slice,
                 Message.Request,
                 Message.Answer {
     int BARE_EVENT = 1;
@@ -49,6 +50,7 @@ public sealed interface Message
     int EPOCHS = 23;
     int ASK_PIECE = 24;
     int PIECE = 25;
+    int SLICE = 26;
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
@@ -68,6 +70,7 @@ public sealed interface Message
             case FETCH -> new Fetch(in.varint(), in.varint(), in.varint(Blocks.MAX_BLOCKS));
             case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
 
+            case SLICE -> new Slice(in.varint(), in.bytes(Slice.MAX_BYTES));
             case ASK_OFFER -> new AskOffer();
             case OFFER -> new Offer(in.list(Offer.MAX_SNAPSHOTS, Anchor::decode), in.varint());
             case ASK_EPOCHS -> new AskEpochs(in.varint());
@@ -232,6 +235,16 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             out.octet(BLOCKS).list(blocks, Block::encode);
+        }
+    }
+
+    /** The next part of the body of a block, ahead of the {@link Blocks} that holds its header. */
+    record Slice(long height, byte[] bytes) implements Message {
+        static final int MAX_BYTES = 64 << 10;
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(SLICE).varint(height).bytes(bytes);
         }
     }
 

@@ -22,10 +22,20 @@ final class Orphans {
     private final Map<Long, List<Orphan>> bySlot = new LinkedHashMap<>();
     private final Map<Integer, Long> bytesByBringer = new HashMap<>();
     private final long maxPeerBytes;
+    private boolean holdsTheGraph;
     private int size;
 
     Orphans(int rosterSize) {
         maxPeerBytes = Math.max(MIN_PEER_BYTES, ALL_PEERS_BYTES / rosterSize);
+    }
+
+    /** On a node that is {@link Rejoining}, every event above the floor waits here, and a busy peer's need more room. */
+    void holdTheGraph(boolean does) {
+        holdsTheGraph = does;
+    }
+
+    private long roomBytes() {
+        return holdsTheGraph ? 2 * maxPeerBytes : maxPeerBytes;
     }
 
     /** False if its bringer has no room left. */
@@ -33,7 +43,7 @@ final class Orphans {
         if (orphan.isWaiting) {
             return true;
         }
-        if (orphan.bringer != Orphan.FROM_LOG && bytesByBringer.getOrDefault(orphan.bringer, 0L) >= maxPeerBytes) {
+        if (orphan.bringer != Orphan.FROM_LOG && bytesByBringer.getOrDefault(orphan.bringer, 0L) >= roomBytes()) {
             return false;
         }
         bySlot.computeIfAbsent(orphan.sketch.ref().packedSlot(), _ -> new ArrayList<>(1))

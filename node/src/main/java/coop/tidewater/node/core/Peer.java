@@ -6,6 +6,9 @@ import java.util.OptionalLong;
 final class Peer {
     private static final int ASSUMED_ROUND_TRIP_MILLIS = 200;
 
+    /** Longer than a good answer takes at the peak, or a node would be for ever trying out the busy peers. */
+    private static final int ASSUMED_FETCH_MILLIS = 600;
+
     /** Each status costs an answer. This is twice what an honest node sends to all its peers together. */
     private static final int STATUSES_PER_SECOND = 20;
 
@@ -30,6 +33,9 @@ final class Peer {
     /** The certified height that it claims, or -1 if it has not said since it connected. */
     long height = -1;
 
+    /** When it last sent an event of its own. */
+    long pushedMillis = Long.MIN_VALUE / 2;
+
     /** The epoch of its last status. */
     long epoch;
     /** Until then it is passed over, having failed to deliver. */
@@ -39,7 +45,7 @@ final class Peer {
     long blocksOwed;
 
     /** How long it last took to answer one. */
-    long fetchMillis = ASSUMED_ROUND_TRIP_MILLIS;
+    long fetchMillis = ASSUMED_FETCH_MILLIS;
 
     /** Those that it has failed since it last gave a genuine block. */
     long fetchesFailed;

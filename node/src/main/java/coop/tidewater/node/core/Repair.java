@@ -231,12 +231,8 @@ final class Repair {
         }
     }
 
-    /**
-     * Sends the pulls that are due, and returns when the next may be.
-     *
-     * @param fromRound if above 0, only events from this round on that have not arrived at all are pulled
-     */
-    long tick(long fromRound) {
+    /** Sends the pulls that are due, and returns when the next may be. */
+    long tick(Rejoining.Rounds toPull) {
         long now = context.nowMillis();
         var pulls = new TreeMap<Integer, List<Want>>();
         while (!schedule.isEmpty() && (!schedule.peek().isOpen || schedule.peek().dueMillis <= now)) {
@@ -246,8 +242,8 @@ final class Repair {
             Gap gap = schedule.remove();
             visits.spend(gap.isOpen ? 1 : 0);
             if (gap.isOpen && isStillWanted(gap)) {
-                boolean canWait = fromRound > 0
-                        && (gap.want.round() < fromRound
+                boolean canWait = !toPull.equals(Rejoining.Rounds.ALL)
+                        && (!toPull.contain(gap.want.round())
                                 || !orphans.at(gap.want.packedSlot()).isEmpty());
                 gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : pull(gap, pulls));
                 schedule.add(gap);

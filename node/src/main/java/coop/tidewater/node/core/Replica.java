@@ -94,6 +94,7 @@ public final class Replica {
     public void disconnected(int peer) {
         context.peers().disconnected(peer);
         supply.disconnected(peer);
+        catchUp.disconnected(peer);
     }
 
     public void receive(int peer, Message message) {
@@ -129,6 +130,10 @@ public final class Replica {
                 chain.receive(peer, share);
             }
             case Message.Request request -> supply.receive(peer, request);
+            case Message.Slice slice -> {
+                pieces.yieldTo(slice.bytes().length);
+                catchUp.receive(peer, slice);
+            }
             case Message.Blocks blocks -> {
                 pieces.yieldTo(blocks.sizeBytes());
                 catchUp.receive(peer, blocks);

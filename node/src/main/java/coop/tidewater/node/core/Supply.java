@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  */
 final class Supply {
 
-    private static final int BURST_MILLIS = 20;
+    private static final int BURST_MILLIS = 10;
     /** More than an honest peer asks at once. The rest is dropped. */
     private static final int MAX_REQUESTS_PER_PEER = 2 * Pieces.MAX_ASKED_PER_PEER;
     /** What even an empty answer counts for, since it takes a read. */
@@ -23,6 +23,11 @@ final class Supply {
     private final Allowance bytes = new Allowance();
     private final SequencedMap<Integer, Queue<Message.Request>> turns = new LinkedHashMap<>();
     private boolean isReading;
+
+    /** What is left to send of the answer that was read last, and to whom. */
+    private final Queue<Message> unsent = new ArrayDeque<>();
+
+    private int asker = -1;
 
     Supply(Context context, Uplink uplink) {
         this.context = context;
@@ -38,29 +43,53 @@ final class Supply {
 
     void disconnected(int peer) {
         turns.remove(peer);
+        if (peer == asker) {
+            unsent.clear();
+        }
     }
 
     void served(int peer, Message.Answer answer) {
         isReading = false;
-        bytes.spend(ANSWER_OVERHEAD_BYTES + answer.sizeBytes());
-        context.effects().send(peer, answer);
+        asker = peer;
+        unsent.addAll(Slices.of(answer));
     }
 
     long tick() {
-        if (isReading || turns.isEmpty()) {
+        if (isReading || (turns.isEmpty() && unsent.isEmpty())) {
             return Long.MAX_VALUE;
         }
         double bytesPerSecond = uplink.spareBytesPerSecond();
         double balance = bytes.refill(context.nowMillis(), bytesPerSecond, bytesPerSecond * BURST_MILLIS / 1000);
+        while (balance >= 0 && !unsent.isEmpty()) {
+            balance -= send(unsent.remove());
+        }
         if (balance < 0) {
             return context.nowMillis() + 1 + (long) (-balance * 1000 / bytesPerSecond);
         }
+        if (!turns.isEmpty()) {
+            readNext();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns what it has cost. */
+    private long send(Message message) {
+        long costBytes = switch (message) {
+            case Message.Slice slice -> slice.bytes().length;
+            case Message.Answer answer -> ANSWER_OVERHEAD_BYTES + answer.sizeBytes();
+            default -> throw new IllegalArgumentException(message + " is no part of an answer");
+        };
+        bytes.spend(costBytes);
+        context.effects().send(asker, message);
+        return costBytes;
+    }
+
+    private void readNext() {
         Map.Entry<Integer, Queue<Message.Request>> turn = turns.pollFirstEntry();
         isReading = true;
         context.effects().serve(turn.getKey(), turn.getValue().remove());
         if (!turn.getValue().isEmpty()) {
             turns.putLast(turn.getKey(), turn.getValue());
         }
-        return Long.MAX_VALUE;
     }
 }

@@ -38,7 +38,7 @@ final class Uplink {
     private static final double PARCEL_SHARE = 0.25;
 
     /** Gossip and the peers that are catching up get this much of the link between them. */
-    private static final double SHARE_WITH_CATCH_UP = 0.65;
+    private static final double SHARE_WITH_CATCH_UP = 0.8;
 
     private static final double MIN_CATCH_UP_SHARE = 0.1;
 
@@ -50,9 +50,11 @@ final class Uplink {
     private final Allowance oldEventBytes = new Allowance();
     private final Allowance parcelBytes = new Allowance();
     private final Rate ownBytes = new Rate();
+    private final Rate handedOnBytes = new Rate();
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
     private int listeners;
+    private double listenersPerAuthor = 1;
     private double health = 1;
     private long unqueuedMillis;
     private long promptMillis;
@@ -97,8 +99,9 @@ final class Uplink {
                 context.nowMillis(), perSecond, Math.max(1, 1.5 * perSecond * eventMillis() / 1000));
     }
 
-    /** Each byte of payload is uploaded this many times. */
-    void pushesTo(int peers) {
+    /** Each byte of payload is uploaded once for each of these peers, by one of the nodes that make events. */
+    void pushesTo(int peers, long authors) {
+        listenersPerAuthor = Math.max(1, (double) peers / Math.max(1, authors));
         listeners = peers;
     }
 
@@ -118,13 +121,15 @@ final class Uplink {
 
     void spendOnParcel(long bytes) {
         parcelBytes.spend(bytes);
+        handedOnBytes.add(context.nowMillis(), bytes);
     }
 
     /** What is left for peers that are catching up. They can ask another node, and gossip cannot. */
     double spareBytesPerSecond() {
-        return Math.max(
-                        MIN_CATCH_UP_SHARE,
-                        SHARE_WITH_CATCH_UP - ownBytes.perSecond(context.nowMillis()) / bytesPerPeerPerSecond())
+        long now = context.nowMillis();
+        double gossipShare =
+                ownBytes.perSecond(now) / bytesPerPeerPerSecond() + handedOnBytes.perSecond(now) / linkBytesPerSecond;
+        return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - gossipShare)
                 * Math.max(health, MIN_CATCH_UP_SHARE)
                 * linkBytesPerSecond;
     }
@@ -135,9 +140,9 @@ final class Uplink {
         return oldEventBytes.take((double) bytes, context.nowMillis(), perSecond, perSecond * eventMillis() / 1000);
     }
 
-    /** How much of its link the mean node's payload takes. */
+    /** How much of its link the mean author's payload takes. Nodes that are coming back listen, but carry nothing. */
     private double meanShare() {
-        return networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
+        return listenersPerAuthor * networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
     }
 
     long comfortableBytesPerEvent() {

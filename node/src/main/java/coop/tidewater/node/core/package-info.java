@@ -15,7 +15,7 @@
  *   their signatures   Vouching, Cases
  *   liars              Budgets, Forkers
  * Blocks               Chain, Shares, Durability
- * Coming back          CatchUp, Supply
+ * Coming back          CatchUp, Rejoining, Supply, Slices
  *   by a snapshot      Leap, Offers, Succession, Pieces, Restorer
  * Used throughout      Context, Peers, Peer, Allowance, Rate
  * </pre>

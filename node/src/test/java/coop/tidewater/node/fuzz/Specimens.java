@@ -112,6 +112,7 @@ final class Specimens {
                         new Message.Share(2, 1, NO_SIGNATURE),
                         new Message.Fetch(1, 1, 8),
                         new Message.Blocks(blocks()),
+                        new Message.Slice(1, new byte[] {1, 2, 3}),
                         new Message.AskOffer(),
                         new Message.AskOffer().answerFrom(LEDGER),
                         new Message.AskEpochs(0),
