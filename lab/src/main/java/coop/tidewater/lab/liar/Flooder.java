@@ -128,12 +128,23 @@ public final class Flooder implements Middleman {
                 ? victim
                 : insider.sign(victim.slot(), victim.parents(), victim.timeMillis() + 1, victim.payload());
         var proof = new ForkProof(victim.signedHeader(), (random.nextBoolean() ? forged : any(seen)).signedHeader());
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(5)) {
             case 0 -> Sketch.whole(forged);
             case 1 -> new Message.Warning(proof);
             case 2 -> new Message.Parcel(0, List.of(proof.toItem()));
+            case 3 -> new Message.Warning(ownForkBlamedOn(victim));
             default -> new Message.Parcel(0, List.of(any(items), Forger.withBadSignature(any(items))));
         };
+    }
+
+    /** Both signatures are good, but they are not the victim's. */
+    private ForkProof ownForkBlamedOn(Event victim) {
+        var slot = new Slot(insider.roster().creatorOf(insider.self()), victim.round(), 0);
+        return new ForkProof(
+                victim.epoch(),
+                insider.isOwn(victim.ref()) ? insider.roster().size() : victim.creator(),
+                insider.sign(slot, List.of(), 0, Payload.EMPTY).signedHeader(),
+                insider.sign(slot, List.of(), 1, Payload.EMPTY).signedHeader());
     }
 
     private <T> T any(List<T> memory) {

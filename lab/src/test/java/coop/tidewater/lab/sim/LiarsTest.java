@@ -16,6 +16,7 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -49,9 +50,43 @@ class LiarsTest {
                 .withDepth(depth)
                 .withoutSuspension()
                 .during(3, 20, ghosts)
+                .during(3, 20, new LateShares(List.of(1, 2)))
                 .run(20));
 
         assertThat(result.counts().of(Mark.EVENTS_PULLED)).isPositive();
+    }
+
+    /** The network holds back these nodes' shares, so their floors trail the others'. */
+    private record LateShares(List<Integer> nodes) implements Trouble {
+        private static final int LATE_MILLIS = 600;
+
+        private record Held(long untilMillis, int peer, Message share) {}
+
+        @Override
+        public void begin(World world) {
+            for (Machine machine : world.machines(nodes)) {
+                var held = new ArrayDeque<Held>();
+                machine.delayBy(new Middleman() {
+                    @Override
+                    public void incoming(int peer, Message message, Channel replica) {
+                        while (!held.isEmpty() && held.peek().untilMillis() <= machine.nowMillis()) {
+                            Held late = held.remove();
+                            replica.pass(late.peer(), late.share());
+                        }
+                        if (message instanceof Message.Share) {
+                            held.add(new Held(machine.nowMillis() + LATE_MILLIS, peer, message));
+                        } else {
+                            replica.pass(peer, message);
+                        }
+                    }
+                });
+            }
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.delayBy(Middleman.NONE));
+        }
     }
 
     /** The liar's events reach the others only through node 0, so it is often the first that can decide a round. */

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -151,13 +152,13 @@ final class Intake {
     }
 
     private boolean isSigned(Peer bringer, Sketch sketch) {
-        return sketch.isKnownToBeSignedBy(roster.seat(sketch.ref().creator()).nodeKey())
-                || isSigned(bringer, sketch.signed(), sketch.ref().hash());
+        Seat creator = roster.seat(sketch.ref().creator());
+        return sketch.isKnownToBeSignedBy(creator.nodeKey())
+                || isSigned(bringer, creator, sketch.signed(), sketch.ref().hash());
     }
 
-    private boolean isSigned(Peer bringer, SignedHeader signed, Hash hash) {
-        boolean isSigned = context.notary()
-                .isEventSignedBy(roster.seat(signed.header().slot().creator()), hash, signed.signature());
+    private boolean isSigned(Peer bringer, Seat signer, SignedHeader signed, Hash hash) {
+        boolean isSigned = context.notary().isEventSignedBy(signer, hash, signed.signature());
         if (!isSigned) {
             bringer.offended(1);
             context.tally().add(Mark.EVENTS_REJECTED);
@@ -172,7 +173,8 @@ final class Intake {
                 && bringer.isCredible(context.nowMillis())
                 && proof.holds(
                         roster,
-                        (_, signed) -> isSigned(bringer, signed, signed.header().hash(context.network())))) {
+                        (accused, signed) -> isSigned(
+                                bringer, accused, signed, signed.header().hash(context.network())))) {
             caught(proof);
         }
     }
