@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
         footer = "It exits with 0 only if every promise was kept. For separate machines, see 'commons fleet'.")
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration COUNTDOWN = Duration.ofSeconds(1);
     /** A signal, or a change at the proxy, has taken effect within this. */
     private static final double SETTLING_SECONDS = 0.1;
 
@@ -86,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
                 output.progress("starting " + plan.nodes() + " nodes");
                 network.start();
                 cores.confineRunner();
-                record = run(plan, network, genesis);
+                record = run(plan, network, genesis, crowding.countdown());
             } finally {
                 tellOfLogs(network);
             }
@@ -109,7 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
         return output.report(plan, options, List.of(record));
     }
 
-    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis)
+    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis, Duration countdown)
             throws InterruptedException, ExecutionException {
         try (var clients = new ClientMachine(
                         plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress);
@@ -120,7 +119,7 @@ public final class BenchCommand implements Callable<Integer> {
             if (!unready.isEmpty()) {
                 throw new IllegalStateException("nodes " + unready + " did not start to serve");
             }
-            RunClock clock = RunClock.startingAt(Instant.now().plus(COUNTDOWN));
+            RunClock clock = RunClock.startingAt(Instant.now().plus(countdown));
             Timeline timeline = Timeline.of(plan);
             var faults = new FutureTask<>(() -> saboteur.follow(timeline, clock));
             Thread.ofPlatform().name("faults").daemon().start(faults);

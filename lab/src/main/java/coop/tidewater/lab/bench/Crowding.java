@@ -4,6 +4,7 @@ import coop.tidewater.node.core.Pace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +13,8 @@ record Crowding(int nodes, int machineCores) {
     /** Fewer nodes than this run as they ship, however small the machine. */
     private static final int MIN_NODES = 32;
 
-    private static final String SPARING_JVM = "serial collector, one processor, C2 only for ciphers and hashes";
+    private static final String SPARING_JVM =
+            "serial collector, one processor, C2 only for ciphers and hashes, niced, idle for 5 s first";
 
     /** The optimising compiler costs more than it saves here, except that only it uses the AES and SHA instructions. */
     private static final String COMPILER_DIRECTIVES = """
@@ -42,9 +44,28 @@ record Crowding(int nodes, int machineCores) {
                 "-XX:-UseG1GC",
                 "-XX:+UseSerialGC",
                 "-XX:ActiveProcessorCount=1",
+                "-Xms256m",
+                "-Xmn128m",
+                "-XX:MaxTenuringThreshold=0",
+                "-XX:+AlwaysPreTouch",
+                // Code is slow while it is being profiled for a compiler that will not take it, so that is cut short.
+                "-XX:Tier4InvocationThreshold=600",
+                "-XX:Tier4MinInvocationThreshold=100",
+                "-XX:Tier4CompileThreshold=2000",
+                "-XX:Tier4BackEdgeThreshold=6000",
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:CompilerDirectivesFile="
                         + Files.writeString(folder.resolve("compiler.json"), COMPILER_DIRECTIVES));
+    }
+
+    /** What goes before a node's command. All its traffic passes through the runner, which must not queue for a core. */
+    List<String> prefix() {
+        return isCrowded() ? List.of("nice") : List.of();
+    }
+
+    /** How long the nodes stand idle, once all serve, so that the last handshakes are over before the load begins. */
+    Duration countdown() {
+        return Duration.ofSeconds(isCrowded() ? 5 : 1);
     }
 
     String describeJvm() {

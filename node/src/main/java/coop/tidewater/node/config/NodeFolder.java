@@ -17,6 +17,8 @@ public record NodeFolder(Path path) {
     /** A node that is given this much is meant for load, and takes it at once. Smaller ones share a machine. */
     private static final int LARGE_HEAP_MEGABYTES = 2048;
 
+    private static final int LARGE_CORES = 4;
+
     /** A larger young generation costs less processor time, and makes longer pauses: journal 180. */
     private static final int HEAP_PER_YOUNG = 4;
 
@@ -79,7 +81,7 @@ public record NodeFolder(Path path) {
     public List<String> command(int heapMegabytes, int cores) {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(heapOptions(heapMegabytes));
+        command.addAll(heapOptions(heapMegabytes, cores));
         command.addAll(MODEST_INLINING);
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
@@ -99,9 +101,9 @@ public record NodeFolder(Path path) {
     }
 
     /** What survives one collection is mostly the graph, which outlives the next few too: so it is copied only once. */
-    private static List<String> heapOptions(int heapMegabytes) {
+    private static List<String> heapOptions(int heapMegabytes, int cores) {
         var options = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmx" + heapMegabytes + "m"));
-        if (heapMegabytes < LARGE_HEAP_MEGABYTES) {
+        if (heapMegabytes < LARGE_HEAP_MEGABYTES || cores < LARGE_CORES) {
             options.add("-Xms" + Math.min(heapMegabytes, SMALL_START_MEGABYTES) + "m");
             options.add("-XX:MaxGCPauseMillis=50");
             return options;
@@ -109,6 +111,9 @@ public record NodeFolder(Path path) {
         options.add("-Xms" + heapMegabytes + "m");
         options.add("-Xmn" + heapMegabytes / HEAP_PER_YOUNG + "m");
         options.add("-XX:MaxTenuringThreshold=0");
+        // A virtual machine is slow to hand out fresh memory, and a collection that needs some stops the node
+        // meanwhile.
+        options.add("-XX:+AlwaysPreTouch");
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }
