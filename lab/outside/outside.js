@@ -32,8 +32,9 @@ const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits 
           Does this machine's deeds of that step. With no step, it installs and starts the node.
   record  --dir FOUNDED --record FILE [--rate 500]
           Loads that network and checks the record. The timetable's seconds count from when you start this.
-  check   --record FILE [--plant] [NOTES.jsonl...]
-          Checks a record again, together with the machines' notes of halts and deaths.`;
+  check   --record FILE [--plant] [--apart FROM-UNTIL]... [NOTES.jsonl...]
+          Checks a record again, together with the machines' notes of halts and deaths. --apart gives the true times, in seconds
+          since 1970, between which you kept any supermajority from meeting. They replace those of the timetable.`;
 
 /** With the first bit of the seed, a node that is away for some seconds comes back by a snapshot. With the second, epochs are short. */
 const [SNAPSHOT_BIT, CHURN_BIT] = [1, 2];
@@ -45,7 +46,7 @@ const { positionals, values: options } = parseArgs({
   options: {
     seed: text('1'), nodes: text('7'), seconds: text('240'), rate: text('500'), port: text(),
     plant: { type: 'boolean' }, only: text(), dir: text(), hosts: text(), record: text(),
-    node: text(), disk: text(), notes: text(), step: text(),
+    node: text(), disk: text(), notes: text(), step: text(), apart: { type: 'string', multiple: true, default: [] },
   },
 });
 
@@ -125,7 +126,12 @@ const commands = {
   },
 
   async check() {
-    return isKept((await Promise.all([options.record, ...positionals.slice(1)].map(Log.read))).flat());
+    const entries = (await Promise.all([options.record, ...positionals.slice(1)].map(Log.read))).flat();
+    const told = options.apart.flatMap((span) => {
+      const [from, until] = span.split('-').map((seconds) => 1_000 * seconds);
+      return [{ kind: 'apart', at: from, sides: [] }, { kind: 'together', at: until, since: from }];
+    });
+    return isKept(entries.filter(({ kind }) => told.length === 0 || kind !== 'apart').concat(told));
   },
 };
 

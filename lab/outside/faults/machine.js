@@ -1,14 +1,18 @@
 // One node's process and its disk, handled as docs/OPERATING.md says.
-import { spawn } from 'node:child_process';
+import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { appendFileSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
-import { cp, rm } from 'node:fs/promises';
+import { rm } from 'node:fs/promises';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 
 /** Many nodes share the machine, and few live long enough to repay an optimising compiler. */
 const JAVA_OPTIONS = '-Xmx768m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1';
 const STOPPING_MILLIS = 200;
+
+/** By another process: file by file, between a busy recorder's other work, a copy took minutes. */
+const copy = (from, to) => promisify(execFile)('cp', ['-R', from, to]);
 
 export class Machine {
   #process = null;
@@ -106,7 +110,7 @@ export class Machine {
     await rm(this.#path('backup'), { recursive: true, force: true });
     this.pause();
     await sleep(STOPPING_MILLIS);
-    await cp(this.#path('data'), this.#path('backup'), { recursive: true });
+    await copy(this.#path('data'), this.#path('backup'));
     this.resume();
   }
 
@@ -117,7 +121,7 @@ export class Machine {
 
   async restore() {
     await rm(this.#path('data'), { recursive: true });
-    await cp(this.#path('backup'), this.#path('data'), { recursive: true });
+    await copy(this.#path('backup'), this.#path('data'));
     await this.plugIn();
   }
 

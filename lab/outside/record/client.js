@@ -19,9 +19,10 @@ export class Client {
     this.nodes = [...addresses.keys()];
   }
 
-  submit(node, action) {
+  /** A repeat tells the node that another was sent the action before. Nothing may depend on whether that is true. */
+  submit(node, action, isRepeat = false) {
     this.log.add('submit', { node, id: action.id });
-    return this.#ask(node, join(octet(1), bytes(action.encoded)), { submitted: action.id }, {
+    return this.#ask(node, join(octet(isRepeat ? 7 : 1), bytes(action.encoded)), { submitted: action.id }, {
       receipt: (reply, anchor) => this.#receipt(node, action.id, reply, anchor),
       closed: ({ proof }, anchor) => {
         const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, proof, anchor);

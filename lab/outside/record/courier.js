@@ -5,6 +5,8 @@ import { signAction } from '../protocol/actions.js';
 const PATIENCE_MILLIS = 3_000;
 const FIRST_BACKOFF_MILLIS = 50;
 const LONGEST_BACKOFF_MILLIS = 2_000;
+/** So many first copies are called repeats, and the other way round. */
+const MISLABELLED_SHARE = 0.1;
 
 /** The promise's value, or null if it takes longer. */
 export function within(millis, promise) {
@@ -33,14 +35,16 @@ export class Courier {
   /** One copy to one node, and no second try. A flaw says why the action must never be applied. */
   sendOnce(action, flaw) {
     this.log.add('action', { id: action.id, account: action.account, flaw });
-    return this.client.submit(this.anyNode(), action);
+    return this.client.submit(this.anyNode(), action, this.#saysRepeat(false));
   }
 
   /** Gives the receipt, or the proof that the action is closed. */
   async deliver(action) {
     this.log.add('action', { id: action.id, account: action.account, mustSettle: true });
     this.unsettled++;
-    const answer = await this.#persist((node) => this.client.submit(node, action), ({ kind }) => kind === 'receipt' || kind === 'closed');
+    let copies = 0;
+    const send = (node) => this.client.submit(node, action, this.#saysRepeat(copies++ > 0));
+    const answer = await this.#persist(send, ({ kind }) => kind === 'receipt' || kind === 'closed');
     this.unsettled--;
     return answer;
   }
@@ -56,6 +60,10 @@ export class Courier {
   async read(array, number = 0) {
     const isFresh = (answer) => answer.kind === 'read' && answer.position >= answer.minPosition;
     return (await this.#persist((node) => this.client.read(node, array, number), isFresh)).value;
+  }
+
+  #saysRepeat(isRepeat) {
+    return this.random.chance(MISLABELLED_SHARE) ? !isRepeat : isRepeat;
   }
 
   async #persist(ask, isFinal) {

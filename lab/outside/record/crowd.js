@@ -93,7 +93,7 @@ export class Crowd {
 
   replay() {
     const action = this.anyOldAction();
-    if (action) this.#courier.client.submit(this.#courier.anyNode(), action);
+    if (action) this.#courier.client.submit(this.#courier.anyNode(), action, this.#random.chance(0.5));
   }
 
   /** Each has a free number, so that only its flaw stands in its way. */
