@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.liar.Flooder;
+import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.Tricks;
@@ -16,7 +17,6 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import io.netty.channel.Channel;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -50,43 +50,9 @@ class LiarsTest {
                 .withDepth(depth)
                 .withoutSuspension()
                 .during(3, 20, ghosts)
-                .during(3, 20, new LateShares(List.of(1, 2)))
                 .run(20));
 
         assertThat(result.counts().of(Mark.EVENTS_PULLED)).isPositive();
-    }
-
-    /** The network holds back these nodes' shares, so their floors trail the others'. */
-    private record LateShares(List<Integer> nodes) implements Trouble {
-        private static final int LATE_MILLIS = 600;
-
-        private record Held(long untilMillis, int peer, Message share) {}
-
-        @Override
-        public void begin(World world) {
-            for (Machine machine : world.machines(nodes)) {
-                var held = new ArrayDeque<Held>();
-                machine.delayBy(new Middleman() {
-                    @Override
-                    public void incoming(int peer, Message message, Channel replica) {
-                        while (!held.isEmpty() && held.peek().untilMillis() <= machine.nowMillis()) {
-                            Held late = held.remove();
-                            replica.pass(late.peer(), late.share());
-                        }
-                        if (message instanceof Message.Share) {
-                            held.add(new Held(machine.nowMillis() + LATE_MILLIS, peer, message));
-                        } else {
-                            replica.pass(peer, message);
-                        }
-                    }
-                });
-            }
-        }
-
-        @Override
-        public void end(World world) {
-            world.machines(nodes).forEach(machine -> machine.delayBy(Middleman.NONE));
-        }
     }
 
     /** The liar's events reach the others only through node 0, so it is often the first that can decide a round. */
@@ -208,6 +174,15 @@ class LiarsTest {
 
         assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isPositive();
         assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
+    }
+
+    /** Its events have their parents and are no forks, so nothing but the budget stops them. */
+    @Test
+    void aSoundChainThatIsMadeTooFastOutrunsItsCreatorsBudget() {
+        var haste = new Trouble.Lie(List.of(3), "haste", insider -> new Hoarder(insider, 8, 1));
+        Result result =
+                kept(new Script(4).withoutSuspension().during(3, 14, haste).run(14));
+        assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isGreaterThan(100);
     }
 
     @Test
