@@ -10,6 +10,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Governance;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class Audit {
     private void readOrder() {
         for (long height = 1; height <= books.certified().height(); height++) {
             Block block = referee.block(height);
+            if (!block.hasItsBody()) {
+                referee.broken(Promise.P1, "the body of block " + height + " is not the one that was certified");
+            }
             for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
                 Action action = entry.action();
                 order.add(action.id());
@@ -63,7 +67,7 @@ final class Audit {
             Block agreed = referee.block(height);
             if (kept.blocks(height, 1, 1).stream()
                     .noneMatch(block -> block.header().equals(agreed.header())
-                            && block.hasItsBody()
+                            && (Arrays.equals(block.body(), agreed.body()) || block.hasItsBody())
                             && proofsIn(block).equals(proofsIn(agreed)))) {
                 referee.broken(Promise.P1, "a node has lost or changed block " + height);
             }

@@ -17,6 +17,7 @@ import coop.tidewater.node.core.Tally.Mark;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -183,6 +184,22 @@ class LiarsTest {
         Result result =
                 kept(new Script(4).withoutSuspension().during(3, 14, haste).run(14));
         assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isGreaterThan(100);
+    }
+
+    /** The yardstick is a network in which the same nodes are down, and so cost the others nothing. */
+    @Test
+    void chainsThatAreShownToOnePeerGoUnnamedAndHardlySlowTheRounds() {
+        List<Integer> gang = List.of(1, 4, 7, 10);
+        long without = roundReached(new Trouble.Crash(gang, false));
+        long with = roundReached(new Trouble.Lie(gang, "hoarding", insider -> new Hoarder(insider, 2, 20)));
+
+        assertThat(with).isGreaterThan(without * 8 / 10);
+    }
+
+    private static long roundReached(Trouble trouble) {
+        var seconds = new ArrayList<Chronicle.Second>();
+        kept(new Script(13).withoutSuspension().during(3, 14, trouble).run(14, seconds::add));
+        return seconds.get(13).round() - seconds.get(3).round();
     }
 
     @Test

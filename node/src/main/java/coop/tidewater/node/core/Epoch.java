@@ -169,6 +169,8 @@ final class Epoch implements Intake.Listener {
             if (sketch.ref().creator() == roster.creatorOf(peer)) {
                 relays.heardFrom(sketch.ref().creator());
                 context.peers().get(peer).pushedMillis = context.nowMillis();
+            } else {
+                context.peers().get(peer).passedOnAnEvent();
             }
             intake.receive(peer, sketch);
         }
@@ -297,6 +299,6 @@ final class Epoch implements Intake.Listener {
                         && context.nowMillis() - peer.pushedMillis <= LIVELY_MILLIS
                 : tip != null
                         && tip.round() >= graph.highestRound() - LIVELY_ROUNDS
-                        && tips.mayName(creator, context.nowMillis());
+                        && tips.isHeeded(creator, context.nowMillis());
     }
 }

@@ -55,12 +55,13 @@ final class Gossip {
         this.statusTurn = context.random().nextInt(roster.size());
     }
 
-    /** The farthest peers go first, so that the upload and the journey overlap. */
+    /** Peers that the round waits for go first, and of those the farthest, so that the upload and the journey overlap. */
     void push(Event own, @Nullable Vouch vouch) {
-
         int[] peers = context.peers().seated().stream()
-                .filter(peer -> !peer.isFarBehind)
-                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis))
+                .filter(peer -> !peer.isFarBehind && !isOnlooker(peer.id))
+                .sorted(Comparator.comparing(
+                                (Peer peer) -> !tips.hasReached(roster.creatorOf(peer.id), own.round() - 2))
+                        .thenComparingLong(peer -> -peer.roundTripMillis))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         uplink.pushesTo(peers.length, tips.countFrom(own.round() - 2, context.nowMillis()));
@@ -70,8 +71,14 @@ final class Gossip {
         }
     }
 
+    /** A forker can no more help a round than a node without a seat. Both get only what the link has to spare. */
+    private boolean isOnlooker(int peer) {
+        int creator = roster.creatorOf(peer);
+        return creator < 0 || tips.isForker(creator);
+    }
+
     void sendStatus(int peer) {
-        context.peers().get(peer).sentStatus(context.nowMillis());
+        long token = context.peers().get(peer).nextToken(context.nowMillis(), context.random());
         int creator = roster.creatorOf(peer);
         var yourNewest =
                 Optional.ofNullable(creator < 0 ? null : tips.of(creator)).map(Event::signedHeader);
@@ -80,12 +87,7 @@ final class Gossip {
                 .send(
                         peer,
                         new Message.Status(
-                                roster.epoch(),
-                                chain.certified().height(),
-                                round,
-                                tips.slots(),
-                                yourNewest,
-                                context.nowMillis()));
+                                roster.epoch(), chain.certified().height(), round, tips.slots(), yourNewest, token));
     }
 
     /**
@@ -167,7 +169,7 @@ final class Gossip {
                 + event.payload().sizeBytes()
                 + event.parents().size() * (isWhole ? 33L : 1L);
         // An event of a round that is long certified holds up nobody but the one who asks.
-        if (event.round() < chain.certifiedRound() - 1 && !uplink.spare(bytes)) {
+        if ((event.round() < chain.certifiedRound() - 1 || isOnlooker(peer)) && !uplink.spare(bytes)) {
             return false;
         }
         context.peers().get(peer).servedBytes.spend(bytes);

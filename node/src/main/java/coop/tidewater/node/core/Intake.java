@@ -57,6 +57,7 @@ final class Intake {
     private final Orphans orphans;
     private final Repair repair;
     private final Budgets budgets;
+    private final Pushes pushes;
     private final Queue<Orphan> ready = new ArrayDeque<>();
 
     /** Names of events just below the floor, by slot, kept while catching up: bare sketches above still need them. */
@@ -77,8 +78,9 @@ final class Intake {
         this.graph = graph;
         this.tips = tips;
         this.listener = listener;
-        this.budgets = new Budgets(context, roster.size(), pace, tips);
+        this.budgets = new Budgets(context, roster, pace, tips);
         this.orphans = new Orphans(roster.size());
+        this.pushes = new Pushes(roster.size(), pace, graph, orphans);
         this.repair = new Repair(context, roster, pace, tips, orphans);
     }
 
@@ -105,7 +107,7 @@ final class Intake {
             consider(bringer, sketch);
         } else if (isSigned(bringer, sketch)) {
             orphans.remove(copy);
-            take(new Orphan(sketch, peer, copy.sponsor, context.nowMillis()));
+            take(new Orphan(sketch, peer, copy.sponsor, copy.arrivedMillis, copy.isOutOfTurn));
         }
     }
 
@@ -119,36 +121,47 @@ final class Intake {
      */
     private void consider(Peer bringer, Sketch sketch) {
         EventRef ref = sketch.ref();
-        SignedHeader rival = tips.isForker(ref.creator()) ? null : rivalOf(ref);
-        if (rival != null && isSigned(bringer, sketch)) {
+        int creator = ref.creator();
+        SignedHeader rival = rivalOf(ref);
+        if (rival != null && !tips.isForker(creator) && isSigned(bringer, sketch)) {
             caught(new ForkProof(rival, sketch.signed()));
         }
-        boolean paysItself = mayPayItself(ref);
-        int sponsor = paysItself ? ref.creator() : sponsorOf(ref);
-        if (sponsor < 0) {
+        boolean isPushed =
+                roster.creatorOf(bringer.id) == creator && pushes.couldBeNext(ref) && !repair.hasAsked(bringer, ref);
+        boolean paysItself = (!tips.isForker(creator) || (isInGrace(creator) && (isPushed || rival == null)))
+                && budgets.canPayOwn(creator);
+        int sponsor = paysItself && isPushed ? -1 : sponsorOf(ref);
+        if (!paysItself && sponsor < 0) {
+            lackedSponsor = true;
             context.tally().add(Mark.EVENTS_OVER_LIMIT);
         } else if (isSigned(bringer, sketch)) {
-            if (paysItself) {
-                budgets.payOwn(sketch);
-            } else {
-                budgets.sponsor(sponsor, sketch);
-                context.tally().add(Mark.EVENTS_SPONSORED);
-            }
+            charge(sketch, paysItself, sponsor);
             listener.arrived(bringer.id, ref);
-            take(new Orphan(sketch, bringer.id, sponsor, context.nowMillis()));
+            boolean isInTurn = isPushed && pushes.add(sketch, rival != null, context.nowMillis());
+            take(new Orphan(sketch, bringer.id, sponsor < 0 ? creator : sponsor, context.nowMillis(), !isInTurn));
+        }
+    }
+
+    private void charge(Sketch sketch, boolean paysItself, int sponsor) {
+        if (!paysItself) {
+            budgets.sponsor(sponsor, sketch);
+            context.tally().add(Mark.EVENTS_SPONSORED);
+            return;
+        }
+        budgets.payOwn(sketch, graph.highestRound());
+        if (sponsor >= 0) {
+            budgets.troubledBy(sponsor);
         }
     }
 
     /** A creator that needs the event and can pay for it, or -1. */
     private int sponsorOf(EventRef ref) {
-        int sponsor = repair.dependentsOf(ref)
+        return repair.dependentsOf(ref)
                 .map(orphan -> orphan.sponsor)
                 .filter(creator -> creator != ref.creator())
                 .max(Comparator.comparingDouble(budgets::sponsorsBalance))
                 .filter(richest -> budgets.sponsorsBalance(richest) > 0)
                 .orElse(-1);
-        lackedSponsor |= sponsor < 0;
-        return sponsor;
     }
 
     private boolean isSigned(Peer bringer, Sketch sketch) {
@@ -183,11 +196,8 @@ final class Intake {
      * Until all have heard of a fork, some go on naming the forker. Its events are taken meanwhile, one for each slot, since
      * pulling them afterwards would hold up those nodes' events for a round trip each.
      */
-    private boolean mayPayItself(EventRef ref) {
-        int creator = ref.creator();
-        boolean isOfUse = !tips.isForker(creator)
-                || (rivalOf(ref) == null && (context.nowMillis() - tips.caughtMillis(creator) < FORKERS_GRACE_MILLIS));
-        return isOfUse && budgets.canPayOwn(creator);
+    private boolean isInGrace(int forker) {
+        return context.nowMillis() - tips.caughtMillis(forker) < FORKERS_GRACE_MILLIS;
     }
 
     private @Nullable SignedHeader rivalOf(EventRef ref) {
@@ -206,7 +216,7 @@ final class Intake {
             if (rival != null) {
                 caught(new ForkProof(rival, event.signedHeader()));
             }
-            take(new Orphan(Sketch.whole(event), Orphan.FROM_LOG, event.creator(), context.nowMillis()));
+            take(new Orphan(Sketch.whole(event), Orphan.FROM_LOG, event.creator(), context.nowMillis(), false));
         }
     }
 
@@ -216,7 +226,7 @@ final class Intake {
             int creator = Slot.creatorOf(slot);
             long round = Slot.roundOf(slot);
             if (creator >= roster.size()
-                    || tips.isForker(creator)
+                    || !tips.isWorthSeeking(creator, context.nowMillis())
                     || slot <= tips.slotOf(creator)
                     || round < graph.floor()) {
                 continue;
@@ -257,9 +267,9 @@ final class Intake {
                 isNamed &= parents[i] != null;
                 continue;
             }
-            Event first = graph.first(slot);
-            if (first != null && (whole == null || graph.find(whole.parents().get(i)) != null)) {
-                parents[i] = first.ref();
+            Event parent = whole != null ? graph.find(whole.parents().get(i)) : likeliestIn(slot);
+            if (parent != null) {
+                parents[i] = parent.ref();
             } else if (!await(wantFor(orphan, i), orphan) || !repair.hasRoomFor(orphan.bringer)) {
                 return null;
             }
@@ -278,6 +288,11 @@ final class Intake {
             await(Want.exactly(sketch.ref()), orphan);
         }
         return event;
+    }
+
+    private @Nullable Event likeliestIn(long slot) {
+        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
+        return pushed == null ? graph.first(slot) : graph.find(pushed);
     }
 
     /**
@@ -304,12 +319,22 @@ final class Intake {
     private void reconsider() {
         reconsiderMillis = Long.MAX_VALUE;
         reconsideredMillis = context.nowMillis();
-        for (Orphan old : orphans.where(orphan ->
-                namesAForker(orphan.sketch) || tips.isForker(orphan.sketch.ref().creator()))) {
+        for (Orphan old : orphans.where(this::hasAskedTooLittle)) {
             orphans.remove(old);
-            ready.add(new Orphan(old.sketch, old.bringer, old.sponsor, old.arrivedMillis));
+            ready.add(new Orphan(old.sketch, old.bringer, old.sponsor, old.arrivedMillis, old.isOutOfTurn));
         }
         admitReady();
+    }
+
+    private boolean hasAskedTooLittle(Orphan orphan) {
+        boolean isBare = orphan.sketch.wholeEvent() == null;
+        if (isBare && orphan.awaited.contains(Want.exactly(orphan.sketch.ref()))) {
+            return false;
+        }
+        return (isBare && context.nowMillis() < dividedUntilMillis && namesAForker(orphan.sketch))
+                || orphan.awaited.stream()
+                        .anyMatch(want ->
+                                (isBare || !want.isExact()) && tips.isForker(Slot.creatorOf(want.packedSlot())));
     }
 
     private void caught(ForkProof proof) {
@@ -328,10 +353,13 @@ final class Intake {
         if (graph.first(slot) == null && !tips.isForker(Slot.creatorOf(slot))) {
             return Want.any(slot);
         }
-        if (graph.first(slot) == null && whole == null && isProbablyOnItsWay(slot)) {
-            // Nothing sponsors a forker's event that is wanted by its slot alone, so this wait must not be the last.
+        EventRef pushed = pushes.contestedAt(slot);
+        boolean isExpected = pushed == null ? graph.first(slot) == null : orphans.find(pushed) != null;
+        if (whole == null && isExpected && isProbablyOnItsWay(slot)) {
+            // A guess may be wrong, and nothing sponsors a forker's event by its slot, so this wait must not be the
+            // last.
             reconsiderWithin(HOPE_MILLIS);
-            return Want.any(slot);
+            return pushed == null ? Want.any(slot) : Want.exactly(pushed);
         }
         return Want.exactly(whole == null ? child.sketch.ref() : whole.parents().get(parent));
     }
@@ -376,7 +404,10 @@ final class Intake {
         switch (graph.add(event)) {
             case ADDED -> {
                 orphans.remove(orphan);
-                tips.admitted(event);
+                if (orphan.isOutOfTurn || wasOvertaken(orphan)) {
+                    budgets.troubledBy(event.creator());
+                }
+                tips.admitted(event, context.nowMillis());
                 listener.admitted(event, orphan.bringer == Orphan.FROM_LOG);
                 repair.admitted(event.ref(), ready::add);
             }
@@ -387,6 +418,11 @@ final class Intake {
                 orphans.add(orphan);
             }
         }
+    }
+
+    /** The round went on without it while it waited, so what it lacked was not something that everybody names. */
+    private boolean wasOvertaken(Orphan orphan) {
+        return orphan.round() < graph.highestRound() && context.nowMillis() - orphan.arrivedMillis > HOPE_MILLIS;
     }
 
     /** Raises the floor, which may be all that some orphans were waiting for. */
@@ -400,6 +436,7 @@ final class Intake {
                 dropped++) {
             graph.eventsOf(dropped).forEach(event -> pruned.put(event.ref().packedSlot(), event.ref()));
         }
+        pushes.forgetBelow(floor);
         int held = graph.size();
         graph.certifiedThrough(round);
         context.tally().add(Mark.EVENTS_PRUNED, held - graph.size());

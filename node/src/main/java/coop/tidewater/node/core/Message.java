@@ -115,14 +115,10 @@ public sealed interface Message
      * @param round the highest that the sender holds or has ever signed in this epoch
      * @param tips the newest slot that it holds of each creator
      * @param yourNewest the newest event that it has seen of the receiver's own
+     * @param token to be sent back in an {@link Echo}
      */
     record Status(
-            long epoch,
-            long certifiedHeight,
-            long round,
-            long[] tips,
-            Optional<SignedHeader> yourNewest,
-            long sentMillis)
+            long epoch, long certifiedHeight, long round, long[] tips, Optional<SignedHeader> yourNewest, long token)
             implements Message {
         static Status decode(Decoder in) {
             return new Status(
@@ -141,15 +137,15 @@ public sealed interface Message
                     out.octet(STATUS).varint(epoch).varint(certifiedHeight).varint(round + 1));
             out.flag(yourNewest.isPresent());
             yourNewest.ifPresent(newest -> newest.encode(out));
-            out.varint(sentMillis);
+            out.varint(token);
         }
     }
 
     /** Answers a {@link Status}, so that its sender learns the round trip. */
-    record Echo(long sentMillis) implements Message {
+    record Echo(long token) implements Message {
         @Override
         public void encode(Encoder out) {
-            out.octet(ECHO).varint(sentMillis);
+            out.octet(ECHO).varint(token);
         }
     }
 

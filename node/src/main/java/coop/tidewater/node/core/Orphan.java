@@ -15,6 +15,9 @@ final class Orphan {
     final int bringer;
     final long arrivedMillis;
 
+    /** It was not pushed by its creator, in order and at the honest pace. */
+    final boolean isOutOfTurn;
+
     /** The number of open gaps that it waits on. With none it is parked: only a higher floor can admit it. */
     int gaps;
 
@@ -27,7 +30,8 @@ final class Orphan {
     /** What it last had to wait for. */
     final List<Want> awaited = new ArrayList<>(0);
 
-    Orphan(Sketch sketch, int bringer, int sponsor, long arrivedMillis) {
+    Orphan(Sketch sketch, int bringer, int sponsor, long arrivedMillis, boolean isOutOfTurn) {
+        this.isOutOfTurn = isOutOfTurn;
         this.sponsor = sponsor;
         this.sketch = sketch;
         this.bringer = bringer;

@@ -46,7 +46,7 @@ final class Orphans {
         if (orphan.bringer != Orphan.FROM_LOG && bytesByBringer.getOrDefault(orphan.bringer, 0L) >= roomBytes()) {
             return false;
         }
-        bySlot.computeIfAbsent(orphan.sketch.ref().packedSlot(), _ -> new ArrayList<>(1))
+        bySlot.computeIfAbsent(keyOf(orphan.sketch.ref().packedSlot()), _ -> new ArrayList<>(1))
                 .add(orphan);
         bytesByBringer.merge(orphan.bringer, orphan.weightBytes(), Long::sum);
         orphan.isWaiting = true;
@@ -56,7 +56,7 @@ final class Orphans {
 
     void remove(Orphan orphan) {
         if (orphan.isWaiting) {
-            bySlot.computeIfPresent(orphan.sketch.ref().packedSlot(), (_, rivals) -> {
+            bySlot.computeIfPresent(keyOf(orphan.sketch.ref().packedSlot()), (_, rivals) -> {
                 rivals.remove(orphan);
                 return rivals.isEmpty() ? null : rivals;
             });
@@ -66,8 +66,13 @@ final class Orphans {
         }
     }
 
+    /** Slots differ in bits that a hash table would mostly ignore. An odd factor spreads them, and keeps them apart. */
+    private static long keyOf(long packedSlot) {
+        return packedSlot * 0x9E3779B97F4A7C15L;
+    }
+
     List<Orphan> at(long packedSlot) {
-        return size == 0 ? List.of() : bySlot.getOrDefault(packedSlot, List.of());
+        return size == 0 ? List.of() : bySlot.getOrDefault(keyOf(packedSlot), List.of());
     }
 
     @Nullable

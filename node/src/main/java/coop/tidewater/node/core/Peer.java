@@ -1,6 +1,7 @@
 package coop.tidewater.node.core;
 
 import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 final class Peer {
@@ -18,6 +19,11 @@ final class Peer {
     private static final int OFFENCES_PER_SECOND = 5;
 
     private static final int OFFENCES_AT_ONCE = 20;
+
+    /** How long an unanswered pull is held against a peer. */
+    private static final int GRUDGE_MILLIS = 10_000;
+
+    private static final int MAX_TOKEN_STEP = 1 << 24;
 
     final int id;
     final Allowance pulls = new Allowance();
@@ -61,6 +67,12 @@ final class Peer {
     /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
     long declinedUntilMillis;
 
+    private long unechoedToken;
+    private long lastToken;
+
+    /** When it was first pulled from since it last sent another's event, or -1. */
+    private long unansweredMillis = -1;
+
     private final Allowance statuses = new Allowance();
     private final Allowance offences = new Allowance();
 
@@ -81,14 +93,38 @@ final class Peer {
         offences.spend(times);
     }
 
-    void sentStatus(long nowMillis) {
-        unechoedMillis = unechoedMillis < 0 ? nowMillis : unechoedMillis;
+    void pulled(long nowMillis) {
+        unansweredMillis = unansweredForMillis(nowMillis) > 0 ? unansweredMillis : nowMillis;
     }
 
-    /** Only the echo of a status counts, or a liar could pass for the nearest peer. */
-    OptionalLong tripOfEcho(long sentMillis, long nowMillis) {
-        boolean isAwaited = sentMillis == unechoedMillis;
-        unechoedMillis = sentMillis >= unechoedMillis ? -1 : unechoedMillis;
-        return isAwaited ? OptionalLong.of(nowMillis - sentMillis) : OptionalLong.empty();
+    void passedOnAnEvent() {
+        unansweredMillis = -1;
+    }
+
+    /** What a pull is likely to take. Being near does not help a peer that leaves pulls unanswered. */
+    long answerMillis(long nowMillis) {
+        return Math.max(roundTripMillis, unansweredForMillis(nowMillis));
+    }
+
+    private long unansweredForMillis(long nowMillis) {
+        return unansweredMillis < 0 || nowMillis - unansweredMillis > GRUDGE_MILLIS ? 0 : nowMillis - unansweredMillis;
+    }
+
+    /** The token for a status that is about to be sent. Those of one peer ascend, by steps that it cannot foresee. */
+    long nextToken(long nowMillis, RandomGenerator random) {
+        lastToken += random.nextInt(1, MAX_TOKEN_STEP);
+        if (unechoedMillis < 0) {
+            unechoedMillis = nowMillis;
+            unechoedToken = lastToken;
+        }
+        return lastToken;
+    }
+
+    /** Only the echo of the right token counts, or a liar could answer early and pass for the nearest peer. */
+    OptionalLong tripOfEcho(long token, long nowMillis) {
+        boolean isAwaited = unechoedMillis >= 0 && token == unechoedToken;
+        OptionalLong trip = isAwaited ? OptionalLong.of(nowMillis - unechoedMillis) : OptionalLong.empty();
+        unechoedMillis = token >= unechoedToken ? -1 : unechoedMillis;
+        return trip;
     }
 }

@@ -71,6 +71,9 @@ final class Repair {
 
     private static final int VISITS_AT_ONCE = 2_000;
 
+    /** A gap that only shunned peers want closed waits this long for each gap that its opener has open. */
+    private static final int IDLE_MILLIS_PER_GAP = 10;
+
     /** A missing event. */
     private static final class Gap {
         final Want want;
@@ -80,10 +83,13 @@ final class Repair {
         /** Peers that should hold it, having brought a child of it or listed it as a tip. */
         final BitSet holders = new BitSet();
 
+        final BitSet asked = new BitSet(0);
+
         long dueMillis;
         int pulls;
         int probes;
         boolean wasThrottled;
+        boolean isIdle;
         boolean isOpen = true;
 
         Gap(Want want, int opener, long dueMillis) {
@@ -94,8 +100,7 @@ final class Repair {
     }
 
     private final Context context;
-    private final long epoch;
-    private final int tolerated;
+    private final Roster roster;
     private final int delayMillis;
     private final long wholeSlackMillis;
     private final double pullsPerSecond;
@@ -111,8 +116,7 @@ final class Repair {
     Repair(Context context, Roster roster, Pace pace, Tips tips, Orphans orphans) {
         this.tips = tips;
         this.context = context;
-        this.epoch = roster.epoch();
-        this.tolerated = roster.tolerated();
+        this.roster = roster;
         this.delayMillis = pace.pullDelayMillis();
         this.wholeSlackMillis = Math.max(RETRY_SLACK_MILLIS, (long) (WHOLE_SLACK_MILLIS_PER_SEAT * roster.size()));
         this.pullsPerSecond = Math.max(1000.0 / pace.eventMillis(), (double) ALL_PULLS_PER_SECOND / roster.size());
@@ -167,20 +171,26 @@ final class Repair {
     private Gap open(Want want, int holder, long waitMillis) {
         long now = context.nowMillis();
         Gap old = gaps.get(want);
-        if (old != null
-                && (old.dueMillis - now <= Math.max(waitMillis, MAX_HOLDER_WAIT_MILLIS)
-                        || holder == Orphan.FROM_LOG
-                        || old.holders.get(holder))) {
-            return old;
+        if (old == null) {
+            return schedule(want, holder, waitMillis);
         }
-        var gap = new Gap(want, holder, now + waitMillis);
+        boolean isNewHolder = holder != Orphan.FROM_LOG && !old.holders.get(holder);
+        boolean isSlow = old.isIdle || old.dueMillis - now > Math.max(waitMillis, MAX_HOLDER_WAIT_MILLIS);
+        return isNewHolder && isSlow ? schedule(want, holder, waitMillis) : old;
+    }
+
+    /** Opens the gap afresh, with the dependents and holders that it had. */
+    private Gap schedule(Want want, int opener, long waitMillis) {
+        long now = context.nowMillis();
+        Gap old = remove(want);
+        var gap = new Gap(want, opener, now + waitMillis);
         if (old != null) {
-            remove(want);
             gap.dependents.addAll(old.dependents);
             gap.holders.or(old.holders);
+            gap.asked.or(old.asked);
         }
         gaps.put(want, gap);
-        gapsByOpener.merge(holder, 1, Integer::sum);
+        gapsByOpener.merge(opener, 1, Integer::sum);
         schedule.add(gap);
         return gap;
     }
@@ -199,11 +209,19 @@ final class Repair {
      * only those count that have asked by hash: a sponsor then pays for nothing but its true ancestors.
      */
     Stream<Orphan> dependentsOf(EventRef ref) {
-        Want any = Want.any(ref.packedSlot());
-        return Stream.of(gaps.get(Want.exactly(ref)), tips.isForker(ref.creator()) ? null : gaps.get(any))
-                .filter(Objects::nonNull)
+        return gapsOf(ref)
+                .filter(gap -> gap.want.isExact() || !tips.isForker(ref.creator()))
                 .flatMap(gap -> gap.dependents.stream())
                 .filter(orphan -> orphan.isWaiting && !orphan.sketch.ref().equals(ref));
+    }
+
+    boolean hasAsked(Peer peer, EventRef ref) {
+        return !gaps.isEmpty() && gapsOf(ref).anyMatch(gap -> gap.asked.get(peer.id));
+    }
+
+    private Stream<Gap> gapsOf(EventRef ref) {
+        return Stream.of(gaps.get(Want.exactly(ref)), gaps.get(Want.any(ref.packedSlot())))
+                .filter(Objects::nonNull);
     }
 
     /** Closes the event's gaps, and gives {@code ready} each orphan that now waits for nothing. */
@@ -245,7 +263,7 @@ final class Repair {
                 boolean canWait = !toPull.equals(Rejoining.Rounds.ALL)
                         && (!toPull.contain(gap.want.round())
                                 || !orphans.at(gap.want.packedSlot()).isEmpty());
-                gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : pull(gap, pulls));
+                gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : visit(gap, pulls));
                 schedule.add(gap);
             } else if (gap.isOpen) {
                 remove(gap.want);
@@ -265,6 +283,49 @@ final class Repair {
         return !gap.dependents.isEmpty();
     }
 
+    /**
+     * Liars can keep thousands of gaps open that no event worth naming depends on. Those are pulled too, but slowly and
+     * cheaply, so that the rest do not queue behind them.
+     */
+    private long visit(Gap gap, Map<Integer, List<Want>> pulls) {
+        gap.isIdle = isOnlyWantedByTheShunned(gap);
+        if (gap.isIdle) {
+            long idleMillis = (long) IDLE_MILLIS_PER_GAP * gapsByOpener.getOrDefault(gap.opener, 0);
+            return Math.max(Math.min(idleMillis, MAX_RETRY_MILLIS), pull(gap, pulls));
+        }
+        wakeBelow(gap);
+        return pull(gap, pulls);
+    }
+
+    private boolean isOnlyWantedByTheShunned(Gap gap) {
+        return !gap.holders.isEmpty() && gap.holders.stream().noneMatch(this::isHeeded);
+    }
+
+    private boolean isHeeded(int peer) {
+        int creator = roster.creatorOf(peer);
+        return creator < 0 || tips.isHeeded(creator, context.nowMillis());
+    }
+
+    /** If the event is here, but waits behind idle gaps, then those are wanted by this gap's holders too. */
+    private void wakeBelow(Gap wanted) {
+        var queue = new ArrayDeque<>(List.of(wanted));
+        while (!queue.isEmpty()) {
+            Want want = queue.remove().want;
+            for (Orphan orphan : orphans.at(want.packedSlot())) {
+                if (want.isMetBy(orphan.sketch.ref()) && !isHeeded(orphan.bringer)) {
+                    visits.spend((double) orphan.awaited.size() / CANDIDATES);
+                    for (Want parent : orphan.awaited) {
+                        Gap below = gaps.get(parent);
+                        if (below != null && isOnlyWantedByTheShunned(below) && !wanted.holders.isEmpty()) {
+                            below.holders.or(wanted.holders);
+                            queue.add(schedule(parent, below.opener, 0));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
     /** Adds the gap to the pulls, and returns how long to wait for an answer. */
     private long pull(Gap gap, Map<Integer, List<Want>> pulls) {
         Want want = gap.want;
@@ -281,10 +342,14 @@ final class Repair {
         if (copy != null && copy.sketch.wholeEvent() != null) {
             return ORPHAN_PATIENCE_MILLIS;
         }
-        boolean hasAskedInVain = gap.pulls >= Math.clamp(gap.holders.cardinality(), 1, 2);
-        boolean needsMoreHolders = (hasAskedInVain || gap.wasThrottled) && gap.holders.cardinality() <= tolerated;
-        BitSet holders = needsMoreHolders ? holdersOfDescendants(gap) : gap.holders;
         boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
+        boolean hasAskedInVain = gap.pulls >= Math.clamp(gap.holders.cardinality(), 1, 2);
+        boolean needsMoreHolders =
+                !gap.isIdle && (hasAskedInVain || gap.wasThrottled) && gap.holders.cardinality() <= roster.tolerated();
+        // Behind one missing event there may be thousands that wait, and a first probe for each must be cheap.
+        BitSet holders = isProbe && gap.probes == 0
+                ? oneOf(gap.holders)
+                : needsMoreHolders ? holdersOfDescendants(gap) : gap.holders;
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
         boolean isLongShot = isProbe || gap.pulls >= HOPEFUL_PULLS;
@@ -298,6 +363,10 @@ final class Repair {
         boolean asksForBranch = want.kind() == Want.Kind.EXACTLY && copy == null && fanout == 1 && isDeepInABranch(gap);
         for (Peer peer : chosen) {
             peer.pulls.spend(1);
+            gap.asked.set(peer.id);
+            if (!isLongShot) {
+                peer.pulled(context.nowMillis());
+            }
             pulls.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(asksForBranch ? want.withItsBranch() : want);
             roundTripMillis = Math.max(roundTripMillis, peer.roundTripMillis);
             context.tally().add(want.kind() == Want.Kind.EXACTLY ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
@@ -307,6 +376,14 @@ final class Repair {
         return isProbe
                 ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
                 : Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
+    }
+
+    private BitSet oneOf(BitSet holders) {
+        var one = new BitSet();
+        if (!holders.isEmpty()) {
+            one.set(holders.nextSetBit(context.random().nextInt(holders.length())));
+        }
+        return one;
     }
 
     /** A liar may have brought the child. Whoever honestly brought any descendant holds the event as well. */
@@ -334,7 +411,7 @@ final class Repair {
         return holders;
     }
 
-    /** At first the nearest of a few; later any, so that a near liar cannot hold the event back for ever. */
+    /** At first the promptest of a few; later any, so that a near liar cannot hold the event back for ever. */
     private List<Peer> choose(BitSet holders, int count, boolean preferNear, boolean isLongShot) {
         var candidates = new ArrayList<Peer>();
         holders.stream()
@@ -352,7 +429,7 @@ final class Repair {
             candidates.set(i, candidates.set(context.random().nextInt(i, candidates.size()), candidates.get(i)));
         }
         return candidates.subList(0, drawn).stream()
-                .sorted(Comparator.comparingLong(peer -> peer.roundTripMillis))
+                .sorted(Comparator.comparingLong(peer -> peer.answerMillis(context.nowMillis())))
                 .limit(count)
                 .toList();
     }
@@ -360,7 +437,7 @@ final class Repair {
     private void send(int peer, List<Want> wants) {
         for (int from = 0; from < wants.size(); from += Message.Pull.MAX_WANTS) {
             List<Want> part = wants.subList(from, Math.min(wants.size(), from + Message.Pull.MAX_WANTS));
-            context.effects().send(peer, new Message.Pull(epoch, part));
+            context.effects().send(peer, new Message.Pull(roster.epoch(), part));
         }
     }
 }

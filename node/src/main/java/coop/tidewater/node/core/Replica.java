@@ -119,7 +119,7 @@ public final class Replica {
             case Message.Echo echo ->
                 context.peers()
                         .get(peer)
-                        .tripOfEcho(echo.sentMillis(), context.nowMillis())
+                        .tripOfEcho(echo.token(), context.nowMillis())
                         .ifPresent(millis -> outbox.uplink().sawEcho(peer, millis));
 
             case Message.Parcel parcel -> outbox.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
@@ -149,7 +149,7 @@ public final class Replica {
             context.tally().add(Mark.MESSAGES_OVER_LIMIT);
             return;
         }
-        context.effects().send(peer, new Message.Echo(status.sentMillis()));
+        context.effects().send(peer, new Message.Echo(status.token()));
         context.peers().claims(peer, status.certifiedHeight(), chain.certified().height());
         context.peers().get(peer).epoch = status.epoch();
         epoch.receive(peer, status);
