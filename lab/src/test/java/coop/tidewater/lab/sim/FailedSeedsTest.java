@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
-/** Seeds that once failed. A seed's plan stays, but its run changes with the code, so each cause has a test of its own too. */
+/** Seeds that once failed. A seed's plan stays the same, though its run changes with the code. */
 class FailedSeedsTest {
     private static void passes(long seed) {
         assertThat(Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1).violations())
