@@ -7,7 +7,7 @@ package coop.tidewater.hashgraph;
  * @param coinPeriod every voting round whose distance from the candidate is a multiple of this is a coin round
  */
 public record Rules(int depth, int coinPeriod, Judges judges) {
-    public static final Rules STANDARD = new Rules(50, 10, Judges.ANY);
+    public static final Rules STANDARD = new Rules(24, 10, Judges.ANY);
 
     public Rules {
         if (depth < 1) {

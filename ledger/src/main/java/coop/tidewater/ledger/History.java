@@ -28,8 +28,8 @@ import java.util.stream.LongStream;
  * have been pruned, and a snapshot leaves a gap.
  */
 final class History {
-    /** Most requests for a receipt are retries, a second or two after its block; those need not read the disk. */
-    private static final int MAX_CACHED_ACTIONS = 1 << 17;
+    /** Most requests for a receipt are retries, within seconds of its block. Any other has a whole block read and hashed. */
+    private static final int MAX_CACHED_ACTIONS = 1 << 19;
 
     private static final int MAX_CACHED_BLOCKS = 256;
 

@@ -53,7 +53,11 @@ final class Lane {
 
     /** Does nothing for a client that is not reading its answers, which would only pile up. */
     void takeTurn() {
-        if (inPool || queue.isEmpty() || !channel.isWritable()) {
+        if (inPool || !channel.isWritable()) {
+            return;
+        }
+        refuseStale();
+        if (queue.isEmpty()) {
             return;
         }
         List<Ticket> turn = nextTurn();
@@ -63,6 +67,21 @@ final class Lane {
         } catch (RejectedExecutionException e) {
             turn.forEach(ticket -> ticket.answer(Code.OVERLOADED, "no thread is free"));
         }
+    }
+
+    private void refuseStale() {
+        long nowNanos = System.nanoTime();
+        while (!queue.isEmpty() && isStale(queue.element(), nowNanos)) {
+            Ticket stale = queue.remove();
+            count(-bytesOf(stale));
+            stale.answer(Code.OVERLOADED, "actions arrive faster than they can be looked at");
+        }
+    }
+
+    private static boolean isStale(Ticket ticket, long nowNanos) {
+        return ticket.request() instanceof Request.Submit submit
+                && nowNanos - ticket.arrivalNanos()
+                        > (submit.isRepeat() ? Limits.MAX_QUEUED_REPEAT : Limits.MAX_QUEUED_ACTION).toNanos();
     }
 
     private List<Ticket> nextTurn() {

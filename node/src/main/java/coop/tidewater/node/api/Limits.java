@@ -15,6 +15,14 @@ final class Limits {
 
     static final int MAX_QUEUED_BYTES = 64 << 20;
 
+    /**
+     * An action that has queued this long is refused unread. By then another node has often had it applied, and an old
+     * receipt costs far more than a new action, so a queue that was allowed to grow old would stay old.
+     */
+    static final Duration MAX_QUEUED_ACTION = Duration.ofSeconds(5);
+
+    static final Duration MAX_QUEUED_REPEAT = Duration.ofMillis(250);
+
     /** How many requests of one connection are served before the next connection has its turn. */
     static final int REQUESTS_PER_TURN = 64;
 

@@ -41,7 +41,7 @@ final class Rejoining {
 
     /** Whether the graph has to wait for the floor, or for many pulls, before it orders again. */
     static boolean isFarBehind(Hashgraph graph, long certifiedRound, int depth) {
-        return graph.highestRound() < certifiedRound - depth / 3;
+        return graph.highestRound() < certifiedRound - depth / 2;
     }
 
     Rounds roundsToPull(CatchUp catchUp) {

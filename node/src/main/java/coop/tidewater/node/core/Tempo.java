@@ -6,11 +6,11 @@ package coop.tidewater.node.core;
  * before the processor is full: once it is, waits have no bound at all.
  */
 final class Tempo {
-    /** Well below full, since a node's events also cost its peers, whose processors may be slower. */
-    private static final double EASY_SHARE = 0.65;
+    /** Below full, since a node's events also cost its peers, whose processors may be slower. */
+    private static final double EASY_SHARE = 0.75;
 
     /** It slows within a second of a peak's start, and hurries back over ten. */
-    private static final double SLOWING_PER_SECOND = 4;
+    private static final double SLOWING_PER_SECOND = 5;
 
     private static final double QUICKENING_PER_SECOND = 0.5;
 
