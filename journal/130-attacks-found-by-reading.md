@@ -42,6 +42,7 @@ meant to show, because it watched the height of the one node that was still catc
 ## Not fixed, and not tested
 
 - A faked round trip still makes a liar the first choice for parcels and for the first two pulls of an event. That costs time.
+  (Mended since: [160](160-name-only-what-came-in-turn.md).)
 - A liar may send forged blocks far ahead. They are held until their turn, and meanwhile slow catching up to one request at a time.
 - A liar may hand on parcels of old, well-signed actions, which honest nodes then carry.
 - Snapshots come only from seats of the roster that a node's ledger knows ([RECOVERY.md](../docs/RECOVERY.md), Limits).

@@ -127,7 +127,7 @@ class OperatorsTest {
         enact("replace @coop3/descriptor", 5, 4, 3, 2, 1);
     }
 
-    private void removeTwoFounders() throws InterruptedException {
+    private void removeTwoFounders() throws IOException, InterruptedException {
         enact("remove 0", 1, 2, 3, 4, 5);
         enact("remove 1", 2, 3, 4, 5);
         terminal.fails("coop1", "roster remove 2 --as operator");
@@ -136,8 +136,21 @@ class OperatorsTest {
             Thread.sleep(100);
         }
         assertThat(running.get(0).status().reason()).contains("a seat in the roster");
+        payARunWithTheRemovedNodesListedFirst();
         stop(0);
         stop(1);
+    }
+
+    private void payARunWithTheRemovedNodesListedFirst() throws IOException {
+        succeeds("coop0", "key new carol");
+        String carol = Pattern.compile("\\d+-\\d\\d")
+                .matcher(succeeds("coop0", "enrol carol --as steward"))
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group();
+        Files.writeString(folder.resolve("run.csv"), "Account,Credits\n" + (carol + ",1\n").repeat(500));
+        assertThat(succeeds("coop0", "pay @run.csv --as steward")).contains("500 of 500 rows done");
     }
 
     private void enact(String change, int proposer, int... approvers) {

@@ -30,6 +30,7 @@ final class Budgets {
     private final Context context;
     private final int tolerated;
     private final Tips tips;
+    private final int turnMillis;
     private final double eventsPerSecond;
     /** An event with this much payload fills its creator's link. A larger one counts for more than one. */
     private final double fullEventBytes;
@@ -44,7 +45,8 @@ final class Budgets {
         this.tips = tips;
         this.context = context;
         long linkBytesPerSecond = Math.max(pace.uplinkBytesPerSecond(), Pace.TARGET_UPLINK_BYTES_PER_SECOND);
-        eventsPerSecond = 1000.0 / pace.eventMillis();
+        turnMillis = pace.eventMillis();
+        eventsPerSecond = 1000.0 / turnMillis;
         fullEventBytes = linkBytesPerSecond / eventsPerSecond / rosterSize;
         own = Stream.generate(Allowance::new).limit(rosterSize).toList();
         sponsored = Stream.generate(Allowance::new).limit(rosterSize).toList();
@@ -73,7 +75,11 @@ final class Budgets {
      * node named it. So the creator misses a turn, which costs nothing if others do have the event: they name it.
      */
     void troubledBy(int creator) {
-        tips.shun(creator, context.nowMillis(), (long) (1000 / eventsPerSecond));
+        tips.shun(creator, context.nowMillis(), turnMillis);
+    }
+
+    void forgive(int creator) {
+        tips.forgive(creator, turnMillis);
     }
 
     /** At most enough for an honest creator that named a few events of every liar's before it saw that they fork. */

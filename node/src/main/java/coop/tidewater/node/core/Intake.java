@@ -101,6 +101,9 @@ final class Intake {
         Peer bringer = context.peers().get(peer);
         if (graph.find(ref) != null || (copy != null && !tellsMore(sketch, copy))) {
             context.tally().add(Mark.EVENTS_DUPLICATE);
+            if (isPushed(bringer, ref) && pushes.add(sketch, false, context.nowMillis())) {
+                cameInTurnAfterAll(ref, copy);
+            }
         } else if (!bringer.isCredible(context.nowMillis()) || !Limits.allow(sketch, roster.size())) {
             context.tally().add(Mark.EVENTS_REJECTED);
         } else if (copy == null) {
@@ -108,6 +111,19 @@ final class Intake {
         } else if (isSigned(bringer, sketch)) {
             orphans.remove(copy);
             take(new Orphan(sketch, peer, copy.sponsor, copy.arrivedMillis, copy.isOutOfTurn));
+        }
+    }
+
+    private boolean isPushed(Peer bringer, EventRef ref) {
+        return roster.creatorOf(bringer.id) == ref.creator() && pushes.couldBeNext(ref) && !repair.hasAsked(bringer, ref);
+    }
+
+    /** Or liars could keep a creator unnamed, by passing on its events faster than it pushes them. */
+    private void cameInTurnAfterAll(EventRef ref, @Nullable Orphan waiting) {
+        if (waiting == null) {
+            budgets.forgive(ref.creator());
+        } else {
+            waiting.isOutOfTurn = false;
         }
     }
 
@@ -126,8 +142,7 @@ final class Intake {
         if (rival != null && !tips.isForker(creator) && isSigned(bringer, sketch)) {
             caught(new ForkProof(rival, sketch.signed()));
         }
-        boolean isPushed =
-                roster.creatorOf(bringer.id) == creator && pushes.couldBeNext(ref) && !repair.hasAsked(bringer, ref);
+        boolean isPushed = isPushed(bringer, ref);
         boolean paysItself = (!tips.isForker(creator) || (isInGrace(creator) && (isPushed || rival == null)))
                 && budgets.canPayOwn(creator);
         int sponsor = paysItself && isPushed ? -1 : sponsorOf(ref);

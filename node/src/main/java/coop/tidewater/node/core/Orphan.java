@@ -16,7 +16,7 @@ final class Orphan {
     final long arrivedMillis;
 
     /** It was not pushed by its creator, in order and at the honest pace. */
-    final boolean isOutOfTurn;
+    boolean isOutOfTurn;
 
     /** The number of open gaps that it waits on. With none it is parked: only a higher floor can admit it. */
     int gaps;

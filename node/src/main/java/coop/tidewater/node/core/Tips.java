@@ -99,6 +99,14 @@ final class Tips {
         pardonedThroughMillis = UNKNOWN;
     }
 
+    void forgive(int creator, long debtMillis) {
+        debtUntilMillis[creator] = Math.max(shunnedMillis[creator], debtUntilMillis[creator] - debtMillis);
+        if (lastDebtMillis(creator) == 0) {
+            heldBack.clear(creator);
+        }
+        pardonedThroughMillis = UNKNOWN;
+    }
+
     private boolean isShunned(int creator, long nowMillis) {
         return heldBack.get(creator) || isInDebt(creator, nowMillis);
     }

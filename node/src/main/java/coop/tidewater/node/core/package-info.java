@@ -13,7 +13,7 @@
  *   own events         Gate, Author, Tempo, Gossip
  *   peers' events      Intake, Orphans, Orphan, Repair, Relays, EarlySketches
  *   their signatures   Vouching, Cases
- *   liars              Budgets, Forkers
+ *   liars              Budgets, Pushes, Forkers
  * Blocks               Chain, Shares, Durability
  * Coming back          CatchUp, Rejoining, Supply, Slices
  *   by a snapshot      Leap, Offers, Succession, Pieces, Restorer
