@@ -115,7 +115,9 @@ final class Intake {
     }
 
     private boolean isPushed(Peer bringer, EventRef ref) {
-        return roster.creatorOf(bringer.id) == ref.creator() && pushes.couldBeNext(ref) && !repair.hasAsked(bringer, ref);
+        return roster.creatorOf(bringer.id) == ref.creator()
+                && pushes.couldBeNext(ref)
+                && !repair.hasAsked(bringer, ref);
     }
 
     /** Or liars could keep a creator unnamed, by passing on its events faster than it pushes them. */
