@@ -7,8 +7,8 @@
  * The world      World, Foundation, Crowd, Errand, Operators; net/ and time/
  * One node       Machine, NodeProcess, Desk, Scribe, Costs, CheapNotary, Verdicts; store/
  * Liars          Mole, Twins, FalseDonor
- * The checks     Referee, Conduct, WatchedNotary, Audit
- * The report     Chronicle, Result, Summary, Details, Waits, Spread, Counts, Json
+ * The checks     Referee, Stalls, Conduct, WatchedNotary, Audit
+ * The report     Chronicle, Comebacks, RarePath, Result, Summary, Details, Waits, Spread, Counts, Json
  * </pre>
  */
 package coop.tidewater.lab.sim;
