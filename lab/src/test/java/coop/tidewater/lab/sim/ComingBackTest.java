@@ -10,11 +10,13 @@ import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Sketch;
 import coop.tidewater.node.core.Tally;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -89,6 +91,41 @@ class ComingBackTest {
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
         assertThat(result.counts().of(Tally.Mark.BLOCKS_REJECTED)).isZero();
+    }
+
+    /** The gate is tried hardest when the node was in the others' highest round, which depends on the moment. */
+    @Test
+    void case2HoldsAtEveryMomentOfARound() {
+        for (long millis = 4_000; millis < 4_200; millis += 13) {
+            loseTheDiskInAStandstill(millis);
+        }
+    }
+
+    private static void loseTheDiskInAStandstill(long lossMillis) {
+        var before = new LongSummaryStatistics();
+        var after = new LongSummaryStatistics();
+        var watcher = new Middleman() {
+            @Override
+            public void logged(Event event) {
+                if (event.creator() == 3) {
+                    (event.timeMillis() - Foundation.FOUNDED_MILLIS <= lossMillis ? before : after)
+                            .accept(event.round());
+                }
+            }
+        };
+        double loss = lossMillis / 1000.0;
+        Result result = new Script(4)
+                .during(0.1, 9, new Trouble.Lie(List.of(0), "watching", _ -> watcher))
+                .during(loss, 6, new Trouble.Partition(List.of(1), List.of(0, 2), false))
+                .during(
+                        loss,
+                        loss + 0.01,
+                        new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                .run(9);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(after.getCount()).isPositive();
+        assertThat(after.getMin()).isGreaterThanOrEqualTo(before.getMax() + 2);
     }
 
     /** Only a liar gets the node's last events before it loses them. It hands them back once the node is signing again. */
