@@ -2,6 +2,7 @@ package coop.tidewater.node.net;
 
 import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.Vouch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
@@ -171,6 +172,9 @@ final class Link extends ByteToMessageDecoder {
             return;
         }
         traffic.receivedMessages.increment();
+        if (message instanceof Vouch vouch && !mesh.holdsItsSeatIn(vouch.epoch(), this)) {
+            return;
+        }
         if (message instanceof Sketch sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             sketch.checkAhead(key);

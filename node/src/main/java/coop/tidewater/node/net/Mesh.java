@@ -340,6 +340,14 @@ public final class Mesh implements AutoCloseable {
         return roster.creatorOf(peer) == sketch.ref().creator();
     }
 
+    /**
+     * A vouch is unsigned, and the replica knows only the seat that it came from. One that a key sent ahead, just before it
+     * was replaced, would count in the next epoch as the word of the seat's new holder: one liar more than is allowed for.
+     */
+    boolean holdsItsSeatIn(long epoch, Link link) {
+        return epoch == roster.epoch() && isWelcome(link);
+    }
+
     LongFrames longFrames() {
         return longFrames;
     }

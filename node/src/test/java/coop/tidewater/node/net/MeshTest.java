@@ -8,6 +8,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.Vouch;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -132,6 +133,21 @@ class MeshTest {
         assertThat(zero.next()).isEqualTo("lost 1");
         await(() -> zero.mesh.traffic().linksRefused.sum() > 0);
         assertThat(zero.heard).isEmpty();
+    }
+
+    /** The replica may be in the epoch before or after when it gets to a vouch, and there the seat may have another key. */
+    @Test
+    void aKeyCanVouchOnlyInAnEpochThatIsKnownToSeatIt() throws Exception {
+        var present = new Roster(5, both.seats());
+        zero.start(present);
+        one.start(present);
+        assertThat(List.of(zero.next(), one.next())).containsExactly("linked 1", "linked 0");
+
+        for (long epoch : List.of(6L, 4L, 5L)) {
+            one.send(0, Vouch.of(epoch, List.of()));
+        }
+
+        assertThat(((Vouch) zero.next()).epoch()).isEqualTo(5);
     }
 
     @Test
