@@ -35,7 +35,7 @@ None of these was committed.
 
 Argued and not built: dropping a shunned peer's orphans, or never pulling for them. An honest node with a hole in its chain might
 never have come back. Also argued: liars could silence a creator by passing on its events faster than it pushes them, so a push
-that comes in turn, as a duplicate, cancels the debt. No test plays that attack.
+that comes in turn, as a duplicate, cancels the debt. `OvertakenPushTest` plays that attack: 336 events go stale without the rule, and none with it.
 
 **My wrong guess** was that the links were full. They were, but only once the rounds had stalled. Forkers are no longer pushed to,
 which costs nothing; whether it helped was not measured apart.
