@@ -13,4 +13,7 @@ Naming them showed five tests that did not guard what they seemed to.
 | events have no budget | floods of orphans, the fork bomb | other limits stop those as well | a sound chain made too fast: 1,236 events refused in 15 s, and 5 with the bug |
 | the ledger is never synced | `FaultsTest`, all losing power | not looked into; probably its event log still held everything | `VolatileDiskTest`, which already caught it |
 
+A sixth went blind within the hour: when the standard depth fell from 50 to 24, the events of case 10 came back below the floor. That
+test now sets its own depth. So run all the bugs after any change of timing, and not only `--check`.
+
 Cases 5 and 8, and the parentless event of case 10, had tests but no planted bug. They have one each now.

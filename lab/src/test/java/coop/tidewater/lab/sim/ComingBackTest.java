@@ -132,7 +132,9 @@ class ComingBackTest {
     @Test
     void case10AnOlderEventOfItsOwnThatComesBackIsNotTakenForItsNewest() {
         double end = LIFE_SECONDS;
-        script.during(end - 2, end - 1.9, new Trouble.Backup(ONLY_RETURNER))
+        // Deep enough that the events are still above the floor when they come back.
+        script.withDepth(100)
+                .during(end - 2, end - 1.9, new Trouble.Backup(ONLY_RETURNER))
                 .during(end - 0.3, end + 0.1, new Trouble.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
                 .during(end, end + 0.2, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.OLD_COPY));
         var withheld = new ArrayList<Sketch>();
