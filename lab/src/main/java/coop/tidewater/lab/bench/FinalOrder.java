@@ -69,14 +69,15 @@ final class FinalOrder {
                                 .formatted(tip.height() + 1));
                 return;
             }
+            blocks.stream().filter(block -> block.header().height() >= next).forEach(this::follow);
             // An answer's length is not known beforehand, so the stretches overlap a little.
             int stride = Math.max(1, blocks.size() * 3 / 4);
-            for (long from = (asked.isEmpty() ? answer.getKey() : asked.lastKey()) + stride;
-                    !blocks.isEmpty() && asked.size() < FETCHES_AT_ONCE && from <= height;
-                    from += stride) {
-                asked.put(from, fetch(from));
+            for (int ahead = 0; ahead < FETCHES_AT_ONCE && !blocks.isEmpty(); ahead++) {
+                long from = tip.height() + 1 + (long) ahead * stride;
+                if (from <= height && asked.subMap(from - stride + 1, from + 1).isEmpty()) {
+                    asked.put(from, fetch(from));
+                }
             }
-            blocks.stream().filter(block -> block.header().height() >= next).forEach(this::follow);
         }
     }
 
