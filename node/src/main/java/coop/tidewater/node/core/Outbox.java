@@ -138,6 +138,7 @@ final class Outbox {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
             outgoing.isSettled = true;
+            uplink.answeredClient();
             settledBytes.add(context.nowMillis(), item.encodedBytes());
             unsettledBytes -= item.encodedBytes();
         }

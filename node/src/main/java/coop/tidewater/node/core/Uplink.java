@@ -37,8 +37,11 @@ final class Uplink {
     /** Parcels that are declined go out again, and without a limit they would fill the link. */
     private static final double PARCEL_SHARE = 0.25;
 
-    /** Gossip and the peers that are catching up get this much of the link between them. */
+    /** Gossip, clients and the peers that are catching up get this much of the link between them. */
     private static final double SHARE_WITH_CATCH_UP = 0.8;
+
+    /** A receipt with its path, and the read that goes with it. */
+    private static final int CLIENT_BYTES_PER_ITEM = 800;
 
     private static final double MIN_CATCH_UP_SHARE = 0.1;
 
@@ -50,6 +53,7 @@ final class Uplink {
     private final Allowance oldEventBytes = new Allowance();
     private final Allowance parcelBytes = new Allowance();
     private final Rate ownBytes = new Rate();
+    private final Rate clientBytes = new Rate();
     private final Rate handedOnBytes = new Rate();
     private final Rate networkBytes = new Rate();
     private long linkBytesPerSecond;
@@ -114,6 +118,10 @@ final class Uplink {
         ownBytes.add(context.nowMillis(), bytes);
     }
 
+    void answeredClient() {
+        clientBytes.add(context.nowMillis(), CLIENT_BYTES_PER_ITEM);
+    }
+
     boolean hasRoomForParcel() {
         double perSecond = PARCEL_SHARE * Math.max(health, LAST_RESORT_HEALTH) * linkBytesPerSecond;
         return parcelBytes.refill(context.nowMillis(), perSecond, perSecond * eventMillis() / 1000) > 0;
@@ -127,9 +135,9 @@ final class Uplink {
     /** What is left for peers that are catching up. They can ask another node, and gossip cannot. */
     double spareBytesPerSecond() {
         long now = context.nowMillis();
-        double gossipShare =
-                ownBytes.perSecond(now) / bytesPerPeerPerSecond() + handedOnBytes.perSecond(now) / linkBytesPerSecond;
-        return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - gossipShare)
+        double usedShare = ownBytes.perSecond(now) / bytesPerPeerPerSecond()
+                + (handedOnBytes.perSecond(now) + clientBytes.perSecond(now)) / linkBytesPerSecond;
+        return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - usedShare)
                 * Math.max(health, MIN_CATCH_UP_SHARE)
                 * linkBytesPerSecond;
     }
