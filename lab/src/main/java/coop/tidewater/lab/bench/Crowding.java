@@ -14,7 +14,7 @@ record Crowding(int nodes, int machineCores) {
     private static final int MIN_NODES = 32;
 
     private static final String SPARING_JVM =
-            "serial collector, one processor, C2 only for ciphers and hashes, niced, idle for 5 s first";
+            "serial collector, one processor, C2 only for ciphers and hashes, idle for 5 s first";
 
     /** The optimising compiler costs more than it saves here, except that only it uses the AES and SHA instructions. */
     private static final String COMPILER_DIRECTIVES = """
@@ -56,11 +56,6 @@ record Crowding(int nodes, int machineCores) {
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:CompilerDirectivesFile="
                         + Files.writeString(folder.resolve("compiler.json"), COMPILER_DIRECTIVES));
-    }
-
-    /** What goes before a node's command. All its traffic passes through the runner, which must not queue for a core. */
-    List<String> prefix() {
-        return isCrowded() ? List.of("nice") : List.of();
     }
 
     /** How long the nodes stand idle, once all serve, so that the last handshakes are over before the load begins. */

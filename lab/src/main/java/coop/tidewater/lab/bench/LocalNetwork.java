@@ -71,7 +71,6 @@ final class LocalNetwork implements AutoCloseable {
                 continue;
             }
             List<String> command = new ArrayList<>(cores.prefix(node));
-            command.addAll(crowding.prefix());
             command.addAll(options.command(
                     home, options.heapMegabytes(plan, realNodes), cores.perNode(), crowding.javaOptions(home.path())));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
