@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final List<String> MODULES =
             List.of("protocol", "hashgraph", "ledger", "client", "node", "lab", "cli");
+    private static final List<String> REPLICAS_PARTS =
+            List.of("message", "edge", "shared", "outbox", "chain", "recovery", "gossip");
     private static final String[] STATE_MACHINES = {"coop.tidewater.hashgraph..", "coop.tidewater.node.core.."};
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -18,15 +20,32 @@ class ArchitectureTest {
 
     @Test
     void eachModuleUsesOnlyThoseAboveIt() {
-        for (int user = 0; user < MODULES.size(); user++) {
-            for (String below : MODULES.subList(user + 1, MODULES.size())) {
+        requireLayers("coop.tidewater.", MODULES);
+    }
+
+    @Test
+    void theReplicasPartsAreHiddenAndEachUsesOnlyThoseAboveIt() {
+        requireLayers("coop.tidewater.node.core.", REPLICAS_PARTS);
+        for (String part : REPLICAS_PARTS.subList(REPLICAS_PARTS.indexOf("shared"), REPLICAS_PARTS.size())) {
+            noClasses()
+                    .that()
+                    .resideOutsideOfPackage("coop.tidewater.node.core..")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage("coop.tidewater.node.core." + part)
+                    .check(PRODUCT);
+        }
+    }
+
+    private static void requireLayers(String prefix, List<String> layers) {
+        for (int user = 0; user < layers.size(); user++) {
+            for (String below : layers.subList(user + 1, layers.size())) {
                 noClasses()
                         .that()
-                        .resideInAPackage("coop.tidewater." + MODULES.get(user) + "..")
+                        .resideInAPackage(prefix + layers.get(user) + "..")
                         .should()
                         .dependOnClassesThat()
-                        .resideInAPackage("coop.tidewater." + below + "..")
-                        .allowEmptyShould(true)
+                        .resideInAPackage(prefix + below + "..")
                         .check(PRODUCT);
             }
         }

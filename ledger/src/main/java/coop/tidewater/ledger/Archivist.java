@@ -37,7 +37,7 @@ final class Archivist {
     }
 
     /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
-    void publish(Receipts receipts, Chain.Link link) {
+    void publish(Receipts receipts, BlockMaker.Link link) {
         var withBlock = new Batch();
         History.save(receipts.block(), link, withBlock);
         advance(receipts, link, withBlock, () -> disk.submit(withBlock));
@@ -50,11 +50,11 @@ final class Archivist {
     }
 
     /** The same for a block that was read from this disk. */
-    void republish(Receipts receipts, Chain.Link link) {
+    void republish(Receipts receipts, BlockMaker.Link link) {
         advance(receipts, link, new Batch(), () -> {});
     }
 
-    private void advance(Receipts receipts, Chain.Link link, Batch withBlock, Runnable save) {
+    private void advance(Receipts receipts, BlockMaker.Link link, Batch withBlock, Runnable save) {
         index.add(receipts);
         if (checkpoint.followsAGap(receipts.block().header())) {
             index.addNumbers(BlockBody.of(new Block(receipts.block(), link.body())));

@@ -118,7 +118,7 @@ public final class Audit {
     }
 
     private static void replay(Ledger ledger, Block block, BlockBody body) {
-        Chain.Link own = ledger.books().chain().rerun(block);
+        BlockMaker.Link own = ledger.books().chain().rerun(block);
         for (int i = 0; i < body.entries().size(); i++) {
             if (i >= own.outcomes().size()
                     || !own.outcomes().leaf(i).equals(body.entries().get(i).leafHash())) {

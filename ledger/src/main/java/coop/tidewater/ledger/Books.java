@@ -8,7 +8,7 @@ import coop.tidewater.protocol.block.Block;
 import java.util.Optional;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
-record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, Backfill backfill) {
+record Books(State state, BlockMaker chain, ReceiptIndex index, Archivist archivist, Backfill backfill) {
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<Books> open(Genesis genesis, Vault vault, Checkpoint checkpoint, Cadence cadence) {
         State state;
@@ -21,7 +21,7 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
                 vault.disk(), checkpoint.ordinal(), checkpoint.anchor().header().height());
         return Optional.of(new Books(
                 state,
-                new Chain(genesis, state),
+                new BlockMaker(genesis, state),
                 index,
                 new Archivist(checkpoint, state, vault, index, cadence),
                 new Backfill(state, vault.disk())));
@@ -31,7 +31,8 @@ record Books(State state, Chain chain, ReceiptIndex index, Archivist archivist, 
     void replayOwnBlocks(History history) {
         try {
             for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
-                Chain.Link link = chain.takeCertified(chain.replay(next.get()).header());
+                BlockMaker.Link link =
+                        chain.takeCertified(chain.replay(next.get()).header());
                 archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
             }
         } catch (NotHeldException afterRepair) {

@@ -43,7 +43,7 @@ final class History {
         this.disk = disk;
     }
 
-    static void save(CertifiedHeader block, Chain.Link link, Batch batch) {
+    static void save(CertifiedHeader block, BlockMaker.Link link, Batch batch) {
         BlockHeader header = block.header();
         batch.add(Run.of(Table.BLOCK_HEADERS, header.height(), block::encode));
         batch.add(Run.of(Table.BLOCK_BODIES, header.height(), link.body()));

@@ -170,7 +170,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
             throw found;
         }
         vault.disk().awaitRoom();
-        Chain.Link link = books().chain().takeCertified(block.header());
+        BlockMaker.Link link = books().chain().takeCertified(block.header());
         var receipts = new Receipts(block, link.outcomes());
         vault.history().cache(receipts);
         books().archivist().publish(receipts, link);

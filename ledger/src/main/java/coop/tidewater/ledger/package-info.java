@@ -2,7 +2,7 @@
  * Ordered events in; blocks, receipts and proofs out. Start at {@link Ledger}. The co-ops' rules are in {@code rules}.
  *
  * <pre>
- * Applying     CheckedEvent, Chain, Books, Applied; state/ holds the records, and tree/ hashes them
+ * Applying     CheckedEvent, BlockMaker, Books, Applied; state/ holds the records, and tree/ hashes them
  * Receipts     Outcomes, Receipts, ReceiptIndex, History
  * The disk     Vault, Archivist, Checkpoint, Cadence, Pruner; store/ is the database
  * Beginning    Founding, FoundingPosts; snapshot/ for a node that begins again

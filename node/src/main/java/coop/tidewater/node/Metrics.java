@@ -2,8 +2,8 @@ package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.Progress;
-import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.node.net.Traffic;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;

@@ -1,10 +1,10 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.Glimpse;
-import coop.tidewater.node.core.Manner;
-import coop.tidewater.node.core.Progress;
-import coop.tidewater.node.core.Submission;
+import coop.tidewater.node.core.edge.Glimpse;
+import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.Submission;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;

@@ -1,9 +1,9 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.Clock;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Progress;
 import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.Clock;
-import coop.tidewater.node.core.Effects;
-import coop.tidewater.node.core.Message;
 import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.Settings;
-import coop.tidewater.node.core.Start;
+import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.node.core.edge.Effects;
+import coop.tidewater.node.core.edge.Settings;
+import coop.tidewater.node.core.edge.Start;
+import coop.tidewater.node.core.message.Message;
 import java.util.function.Consumer;
 
 /** Lets a program that embeds a node stand between its replica and the world. A node on its own has none. */

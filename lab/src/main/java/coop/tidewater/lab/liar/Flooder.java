@@ -1,10 +1,10 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.Limits;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
-import coop.tidewater.node.core.Vouch;
-import coop.tidewater.node.core.Want;
+import coop.tidewater.node.core.message.Limits;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;

@@ -2,7 +2,7 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.hashgraph.Admission;
 import coop.tidewater.hashgraph.Hashgraph;
-import coop.tidewater.node.core.Limits;
+import coop.tidewater.node.core.message.Limits;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import io.netty.channel.Channel;
 import java.util.List;

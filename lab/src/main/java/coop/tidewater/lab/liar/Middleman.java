@@ -1,7 +1,7 @@
 package coop.tidewater.lab.liar;
 
 import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.event.Event;
 import java.util.List;
 

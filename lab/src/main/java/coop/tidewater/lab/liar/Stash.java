@@ -1,8 +1,8 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
-import coop.tidewater.node.core.Want;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;

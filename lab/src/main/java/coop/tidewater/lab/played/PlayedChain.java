@@ -4,7 +4,7 @@ import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.node.core.Notary;
+import coop.tidewater.node.core.edge.Notary;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.BlsPublicKey;

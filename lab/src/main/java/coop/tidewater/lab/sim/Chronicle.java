@@ -2,8 +2,8 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.Progress;
-import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

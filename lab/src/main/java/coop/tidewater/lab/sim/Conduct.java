@@ -1,8 +1,8 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;

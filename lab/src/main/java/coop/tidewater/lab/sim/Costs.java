@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import java.util.random.RandomGenerator;
 
 /**

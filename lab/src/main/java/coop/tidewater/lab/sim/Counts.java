@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.core.edge.Tally;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;

@@ -8,7 +8,7 @@ import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Traffic;
-import coop.tidewater.node.core.Manner;
+import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Role;

@@ -2,9 +2,9 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Task;
-import coop.tidewater.node.core.Manner;
 import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.Submission;
+import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

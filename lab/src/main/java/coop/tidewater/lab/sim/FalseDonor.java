@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;

@@ -10,7 +10,7 @@ import coop.tidewater.lab.sim.store.Upkeep;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
-import coop.tidewater.node.core.ReplayLimit;
+import coop.tidewater.node.core.edge.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;

@@ -1,9 +1,9 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Insider;
-import coop.tidewater.node.core.Clock;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Settings;
+import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.node.core.edge.Settings;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Item;

@@ -7,7 +7,7 @@ import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
-import coop.tidewater.node.core.Pace;
+import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.protocol.state.Governance;
 import java.util.ArrayList;
 import java.util.List;

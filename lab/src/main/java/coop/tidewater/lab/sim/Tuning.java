@@ -3,7 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.hashgraph.Judges;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.Pace;
+import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.protocol.Genesis;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -5,7 +5,7 @@ import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.lab.workload.Draws;
-import coop.tidewater.node.core.Settings;
+import coop.tidewater.node.core.edge.Settings;
 import coop.tidewater.protocol.Genesis;
 import java.util.ArrayList;
 import java.util.List;

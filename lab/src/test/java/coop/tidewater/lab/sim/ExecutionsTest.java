@@ -3,9 +3,9 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
-import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
-import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;

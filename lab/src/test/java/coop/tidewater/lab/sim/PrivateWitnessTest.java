@@ -3,8 +3,8 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import java.util.List;

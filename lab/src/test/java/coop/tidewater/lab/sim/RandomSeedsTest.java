@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.node.core.Tally;
+import coop.tidewater.node.core.edge.Tally;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;

@@ -40,7 +40,7 @@ import java.util.concurrent.TimeUnit;
  * A node's door to its clients; docs/PROTOCOL.md describes it from the outside.
  *
  * <p>An action comes in by the {@link Router} or a {@link WebSocket}, waits its connection's turn in a {@link Lane}, is
- * checked by the {@link Intake}, and lies on the {@link Desk} until its block is certified. Its receipt goes back through
+ * checked by the {@link Vetting}, and lies on the {@link Desk} until its block is certified. Its receipt goes back through
  * the {@link Caller} to a {@link Responder}. A read takes another lane, to {@link Reads}.
  */
 public final class ApiServer implements AutoCloseable {
@@ -92,7 +92,7 @@ public final class ApiServer implements AutoCloseable {
         this.pages = new Pages(ledger, host, registry);
         this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
         this.gallery = new Gallery(ledger, host, metrics);
-        this.toIntake = new Lane.Destination(signaturePool, new Intake(ledger, host, reads, desk)::serve);
+        this.toIntake = new Lane.Destination(signaturePool, new Vetting(ledger, host, reads, desk)::serve);
         // What is in memory is read on the I/O thread: to wake another would cost more than the read.
         this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
         this.toReads = new Lane.Destination(readers, reads::serve);

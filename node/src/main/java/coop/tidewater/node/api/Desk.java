@@ -2,7 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
-import coop.tidewater.node.core.Manner;
+import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -40,7 +40,7 @@ final class Desk {
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
     private static final Duration REVIEW_AFTER = Duration.ofSeconds(1);
 
-    /** An action that has passed the {@link Intake}. */
+    /** An action that has passed the {@link Vetting}. */
     record Arrival(Action action, Ticket ticket) {}
 
     private static final class Pending {

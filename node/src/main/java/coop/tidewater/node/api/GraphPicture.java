@@ -1,6 +1,6 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.node.core.Glimpse;
+import coop.tidewater.node.core.edge.Glimpse;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.node.core.Glimpse;
-import coop.tidewater.node.core.Manner;
+import coop.tidewater.node.core.edge.Glimpse;
+import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;

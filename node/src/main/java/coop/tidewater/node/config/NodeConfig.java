@@ -4,7 +4,7 @@ import static coop.tidewater.node.config.Settings.wholeNumber;
 
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.ReplayLimit;
+import coop.tidewater.node.core.edge.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.MalformedException;

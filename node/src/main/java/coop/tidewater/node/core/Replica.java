@@ -3,7 +3,32 @@ package coop.tidewater.node.core;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Shortfall;
-import coop.tidewater.node.core.Tally.Mark;
+import coop.tidewater.node.core.chain.Chain;
+import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.node.core.edge.Effects;
+import coop.tidewater.node.core.edge.Glimpse;
+import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Notary;
+import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.Settings;
+import coop.tidewater.node.core.edge.Start;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.node.core.gossip.EarlySketches;
+import coop.tidewater.node.core.gossip.Epoch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.node.core.outbox.Outbox;
+import coop.tidewater.node.core.recovery.CatchUp;
+import coop.tidewater.node.core.recovery.Leap;
+import coop.tidewater.node.core.recovery.Pieces;
+import coop.tidewater.node.core.recovery.Supply;
+import coop.tidewater.node.core.shared.Context;
+import coop.tidewater.node.core.shared.Durability;
+import coop.tidewater.node.core.shared.Peers;
+import coop.tidewater.node.core.shared.Tempo;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -18,8 +43,8 @@ import java.util.SplittableRandom;
  * One node's share of the protocol, as a state machine: inputs come in through these methods, all on one thread, and
  * {@link Effects} go out. After any run of inputs, call {@link #tick()}.
  *
- * <p>An action waits in the {@link Outbox} until the {@link Author} puts it in an event. Peers' events come through
- * the {@link Intake} into the hashgraph, which orders them. The {@link Chain} has each ordered round applied, and
+ * <p>An action waits in the {@link Outbox} until the {@code Author} puts it in an event. Peers' events come through
+ * the {@code Intake} into the hashgraph, which orders them. The {@link Chain} has each ordered round applied, and
  * gathers the certificate that receipts hang from.
  */
 public final class Replica {
@@ -151,7 +176,7 @@ public final class Replica {
         }
         context.effects().send(peer, new Message.Echo(status.token()));
         context.peers().claims(peer, status.certifiedHeight(), chain.certified().height());
-        context.peers().get(peer).epoch = status.epoch();
+        context.peers().get(peer).claimsEpoch(status.epoch());
         epoch.receive(peer, status);
         if (chain.backlogMillis() > MAX_BACKLOG_MILLIS) {
             chain.resendShares(peer);

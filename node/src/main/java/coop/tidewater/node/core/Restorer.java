@@ -5,6 +5,7 @@ import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;

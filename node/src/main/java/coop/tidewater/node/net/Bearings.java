@@ -2,7 +2,7 @@ package coop.tidewater.node.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;

@@ -1,8 +1,8 @@
 package coop.tidewater.node.net;
 
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
-import coop.tidewater.node.core.Vouch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;

@@ -8,8 +8,8 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
-import coop.tidewater.node.core.Message;
-import coop.tidewater.node.core.Sketch;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;

@@ -10,7 +10,7 @@ import coop.tidewater.client.Lineage;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.node.api.JsonFuzzing;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.log.LogFuzzing;
 import coop.tidewater.node.net.HelloFuzzing;
 import coop.tidewater.protocol.Genesis;

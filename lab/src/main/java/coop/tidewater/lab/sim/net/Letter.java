@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim.net;
 
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 
 /** A message with its size, worked out once however many peers it goes to. */
 record Letter(Message sent, Message received, int sizeBytes) {}

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.net;
 
 import coop.tidewater.lab.sim.time.Agenda;
-import coop.tidewater.node.core.Message;
+import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.HashMap;

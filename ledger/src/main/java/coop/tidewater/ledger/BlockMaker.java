@@ -1,0 +1,143 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.rules.Rules;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns rounds into blocks, one after the other, and holds each until it is certified. */
+final class BlockMaker {
+    record Link(Applied applied, byte[] body, Outcomes outcomes) {}
+
+    private final Genesis genesis;
+    private final State state;
+    private final Deque<Link> uncertified = new ArrayDeque<>();
+    private volatile Applied newest;
+
+    BlockMaker(Genesis genesis, State state) {
+        this.genesis = genesis;
+        this.state = state;
+        this.newest = new Applied(state.anchor().header(), state.governance().roster());
+    }
+
+    Applied newest() {
+        return newest;
+    }
+
+    Optional<Applied> apply(long epoch, long round, long timeMillis, List<CheckedEvent> events) {
+        BlockHeader last = newest.header();
+        if (epoch < last.nextEpoch() || (epoch == last.nextEpoch() && round < last.nextRound())) {
+            return Optional.empty();
+        }
+        if (epoch != last.nextEpoch() || round != last.nextRound()) {
+            throw new IllegalArgumentException("round " + round + " of epoch " + epoch + " does not follow " + last);
+        }
+        var eventHashes = new Encoder((events.size() + 1) * Hash.BYTES);
+        last.eventsHash().encode(eventHashes);
+        var evidence = new ArrayList<Evidence>();
+        var actions = new ArrayList<Action>();
+        for (CheckedEvent event : events) {
+            if (event.epoch() != epoch) {
+                throw new IllegalArgumentException("an event of epoch " + event.epoch() + " is ordered in " + epoch);
+            }
+            event.hash().encode(eventHashes);
+            evidence.addAll(event.evidence());
+            actions.addAll(event.actions());
+        }
+        return Optional.of(extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions));
+    }
+
+    Applied replay(Block block) {
+        BlockHeader certified = block.header();
+        boolean isNext = certified.height() == newest.header().height() + 1;
+        MalformedException.require(
+                !isNext || block.hasItsBody(), "a block's body is not the one that its header names");
+        Applied own = isNext ? rerun(block).applied : held(certified.height());
+        requireSame(own, certified);
+        return own;
+    }
+
+    /** Hands over the oldest uncertified block, which must be this one. */
+    Link takeCertified(BlockHeader certified) {
+        Link oldest = uncertified.peekFirst();
+        if (oldest == null || oldest.applied.header().height() != certified.height()) {
+            throw new IllegalArgumentException("block " + certified.height() + " is not the next to be certified");
+        }
+        requireSame(oldest.applied, certified);
+        return uncertified.removeFirst();
+    }
+
+    /** Runs the actions of the next block, and compares nothing. */
+    Link rerun(Block block) {
+        BlockBody body = BlockBody.of(block);
+        List<Action> actions =
+                body.entries().stream().map(BlockBody.Entry::action).toList();
+        extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions);
+        return uncertified.getLast();
+    }
+
+    /** What has no effect is left out of the body, so running the body alone gives the same block again. */
+    private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions) {
+        state.requirePostsFor(actions);
+        BlockHeader last = newest.header();
+        var rules = new Rules(state, genesis.discipline(), last.height() + 1, timeMillis);
+        var body = new BlockBody(new ArrayList<>(), new ArrayList<>(actions.size()));
+        for (Evidence piece : evidence) {
+            if (rules.hear(piece)) {
+                body.evidence().add(piece);
+            }
+        }
+        state.prefetch(actions);
+        for (Action action : actions) {
+            rules.apply(action).ifPresent(outcome -> body.entries().add(new BlockBody.Entry(action, outcome)));
+        }
+        Roster nextRoster = rules.close();
+
+        byte[] bodyBytes = body.bytes();
+        var outcomes = new Outcomes(body.entries());
+        var header = new BlockHeader(
+                last.height() + 1,
+                last.nextEpoch(),
+                last.nextRound(),
+                last.position() + outcomes.size(),
+                outcomes.size(),
+                timeMillis,
+                last.hash(genesis.hash()),
+                outcomes.root(),
+                BlockBody.hashOf(bodyBytes),
+                state.seal(),
+                eventsHash,
+                nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
+        newest = new Applied(header, nextRoster);
+        uncertified.addLast(new Link(newest, bodyBytes, outcomes));
+        return newest;
+    }
+
+    private Applied held(long height) {
+        return uncertified.stream()
+                .map(Link::applied)
+                .filter(applied -> applied.header().height() == height)
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("block " + height + " is neither next nor uncertified"));
+    }
+
+    private static void requireSame(Applied own, BlockHeader certified) {
+        if (!own.header().equals(certified)) {
+            throw new DivergenceException(own.header(), certified);
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package coop.tidewater.node.core.edge;
+
+/** The time, real or simulated. */
+public interface Clock {
+    /** Never goes back and is never negative. Every timer runs on this. */
+    long nowMillis();
+
+    /** Since 1970, and possibly wrong. It is only ever written into events. */
+    long wallMillis();
+}

@@ -1,0 +1,24 @@
+package coop.tidewater.node.core.edge;
+
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.hashgraph.store.Memo;
+import java.util.function.IntFunction;
+
+/**
+ * @param rules the same on every node of a network
+ * @param pace for a roster of a given size
+ */
+public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
+    public static Settings standard(
+            int leastEventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
+        return new Settings(
+                Rules.STANDARD,
+                size -> Pace.of(
+                        size,
+                        Math.max(leastEventMillis, Pace.usualEventMillis(size)),
+                        uplinkBytesPerSecond,
+                        sharesChecking),
+                Memo.NONE,
+                replayLimit);
+    }
+}

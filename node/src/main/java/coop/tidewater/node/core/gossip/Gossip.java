@@ -1,0 +1,202 @@
+package coop.tidewater.node.core.gossip;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.chain.Chain;
+import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.node.core.message.Want;
+import coop.tidewater.node.core.outbox.Uplink;
+import coop.tidewater.node.core.shared.Context;
+import coop.tidewater.node.core.shared.Peer;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells peers what this node has: its own events, its tips, and whatever they ask for. */
+final class Gossip {
+    private static final int STATUS_MILLIS = 100;
+
+    /** A prime above any roster's size: every peer gets its turn, and neighbours in the list are far apart in time. */
+    private static final int STATUS_STRIDE = 7_919;
+
+    /** All peers together may pull this much of the link, so 99 liars can take a third of it at most. */
+    private static final double SERVED_SHARE = 0.9;
+
+    private static final int SERVED_AT_ONCE_BYTES = 1 << 20;
+    private static final int BRANCH_EVENTS = 7;
+    private static final int EVENT_OVERHEAD_BYTES = 200;
+
+    private final Context context;
+    private final Roster roster;
+    private final Pace pace;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Chain chain;
+    private final Uplink uplink;
+    private final Relays relays;
+    private final LongSupplier signedRound;
+
+    /** Peers whose status for this epoch has arrived. */
+    private final BitSet heard = new BitSet();
+
+    private long statusMillis;
+    private int statusTurn;
+
+    Gossip(Epoch.Parts parts, Relays relays, LongSupplier signedRound) {
+        this.context = parts.context();
+        this.roster = parts.roster();
+        this.pace = parts.pace();
+        this.graph = parts.graph();
+        this.tips = parts.tips();
+        this.chain = parts.chain();
+        this.uplink = parts.outbox().uplink();
+        this.relays = relays;
+        this.signedRound = signedRound;
+        this.statusTurn = context.random().nextInt(roster.size());
+    }
+
+    /** Peers that the round waits for go first, and of those the farthest, so that the upload and the journey overlap. */
+    void push(Event own, @Nullable Vouch vouch) {
+        int[] peers = context.peers().seated().stream()
+                .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
+                .sorted(Comparator.comparing(
+                                (Peer peer) -> !tips.hasReached(roster.creatorOf(peer.id), own.round() - 2))
+                        .thenComparingLong(peer -> -peer.roundTripMillis()))
+                .mapToInt(peer -> peer.id)
+                .toArray();
+        uplink.pushesTo(peers.length, tips.countFrom(own.round() - 2, context.nowMillis()));
+        context.effects().broadcast(peers, Sketch.bare(own));
+        if (vouch != null) {
+            context.effects().broadcast(peers, vouch);
+        }
+    }
+
+    /** A forker can no more help a round than a node without a seat. Both get only what the link has to spare. */
+    private boolean isOnlooker(int peer) {
+        int creator = roster.creatorOf(peer);
+        return creator < 0 || tips.isForker(creator);
+    }
+
+    void sendStatus(int peer) {
+        long token = context.peers().get(peer).nextToken(context.nowMillis(), context.random());
+        int creator = roster.creatorOf(peer);
+        var yourNewest =
+                Optional.ofNullable(creator < 0 ? null : tips.of(creator)).map(Event::signedHeader);
+        long round = Math.max(Math.max(graph.highestRound(), chain.certifiedRound()), signedRound.getAsLong());
+        context.effects()
+                .send(
+                        peer,
+                        new Message.Status(
+                                roster.epoch(), chain.certified().height(), round, tips.slots(), yourNewest, token));
+    }
+
+    /**
+     * A peer that has just reached this epoch needs our status for it, and one in an earlier epoch needs to learn that
+     * there are blocks to fetch, even if it has no seat here.
+     */
+    void answer(int peer, Message.Status status) {
+        boolean isFirst = status.epoch() == roster.epoch() && !heard.get(peer);
+        if (isFirst) {
+            heard.set(peer);
+        }
+        if (isFirst
+                || status.epoch() < roster.epoch()
+                || (status.epoch() == roster.epoch()
+                        && status.round() < graph.floor()
+                        && status.certifiedHeight() < chain.certified().height())) {
+            sendStatus(peer);
+        }
+    }
+
+    void greet(int peer) {
+        heard.clear(peer);
+
+        sendStatus(peer);
+    }
+
+    void serve(int peer, Message.Pull pull) {
+        if (pull.epoch() != roster.epoch()) {
+            return;
+        }
+        for (Want want : pull.wants()) {
+            if (Slot.creatorOf(want.packedSlot()) >= roster.size()) {
+                continue;
+            }
+            if (want.kind() == Want.Kind.AFTER) {
+                relays.lease(Slot.creatorOf(want.packedSlot()), peer);
+                continue;
+            }
+            boolean isExact = want.isExact();
+            Event event = isExact ? graph.find(want.ref()) : graph.first(want.packedSlot());
+            if (event != null && (isExact || !event.hash().equals(want.hash())) && !send(peer, event, isExact)) {
+                return;
+            }
+            if (event != null && want.kind() == Want.Kind.BRANCH) {
+                sendSelfAncestors(peer, event);
+            }
+        }
+    }
+
+    private void sendSelfAncestors(int peer, Event newest) {
+        Event event = newest;
+        for (int left = BRANCH_EVENTS; left > 0 && !event.parents().isEmpty(); left--) {
+            event = graph.find(event.parents().getFirst());
+            if (event == null || event.creator() != newest.creator() || !send(peer, event, true)) {
+                return;
+            }
+        }
+    }
+
+    /** It counts as pulled, so asking for relays wins a liar nothing. Half of the allowance is kept for true pulls. */
+    void relay(Event event) {
+        for (int peer : relays.listenersOf(event.creator())) {
+            if (context.peers().isConnected(peer) && servableBytes(peer) > SERVED_AT_ONCE_BYTES / 2.0) {
+                send(peer, event, false);
+            }
+        }
+    }
+
+    private double servableBytes(int peer) {
+        double perSecond = SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
+        return context.peers().get(peer).servedBytes.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES);
+    }
+
+    private boolean send(int peer, Event event, boolean isWhole) {
+        if (servableBytes(peer) <= 0) {
+            return false;
+        }
+        long bytes = EVENT_OVERHEAD_BYTES
+                + event.payload().sizeBytes()
+                + event.parents().size() * (isWhole ? 33L : 1L);
+        // An event of a round that is long certified holds up nobody but the one who asks.
+        if ((event.round() < chain.certifiedRound() - 1 || isOnlooker(peer)) && !uplink.spare(bytes)) {
+            return false;
+        }
+        context.peers().get(peer).servedBytes.spend(bytes);
+        context.effects().send(peer, isWhole ? Sketch.whole(event) : Sketch.bare(event));
+        context.tally().add(Mark.EVENTS_SERVED);
+        return true;
+    }
+
+    /** Sends the next peer its status, if that is due. */
+    long tick() {
+        List<Peer> seated = context.peers().seated();
+        if (context.nowMillis() >= statusMillis) {
+            statusMillis = context.nowMillis() + STATUS_MILLIS;
+            if (!seated.isEmpty()) {
+                statusTurn = (statusTurn + STATUS_STRIDE) % seated.size();
+                sendStatus(seated.get(statusTurn).id);
+            }
+        }
+        return statusMillis;
+    }
+}

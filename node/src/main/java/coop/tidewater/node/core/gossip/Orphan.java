@@ -1,0 +1,52 @@
+package coop.tidewater.node.core.gossip;
+
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Want;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A well-signed event that is not in the graph yet, for want of a parent. */
+final class Orphan {
+    /** The {@link #bringer} of an event from this node's own log. */
+    static final int FROM_LOG = -1;
+
+    static final int BYTES_PER_PARENT = 50;
+    private static final int BYTES_PER_ORPHAN = 500;
+
+    final Sketch sketch;
+    final int bringer;
+    final long arrivedMillis;
+
+    /** It was not pushed by its creator, in order and at the honest pace. */
+    boolean isOutOfTurn;
+
+    /** The number of open gaps that it waits on. With none it is parked: only a higher floor can admit it. */
+    int gaps;
+
+    /** It takes up its bringer's quota. False before it first has to wait, and once admitted or dropped. */
+    boolean isWaiting;
+
+    /** The creator that pays for those of its ancestors that their own creators cannot pay for. */
+    int sponsor;
+
+    /** What it last had to wait for. */
+    final List<Want> awaited = new ArrayList<>(0);
+
+    Orphan(Sketch sketch, int bringer, int sponsor, long arrivedMillis, boolean isOutOfTurn) {
+        this.isOutOfTurn = isOutOfTurn;
+        this.sponsor = sponsor;
+        this.sketch = sketch;
+        this.bringer = bringer;
+        this.arrivedMillis = arrivedMillis;
+    }
+
+    long round() {
+        return sketch.ref().round();
+    }
+
+    long weightBytes() {
+        return BYTES_PER_ORPHAN
+                + (long) BYTES_PER_PARENT * sketch.parentCount()
+                + sketch.payload().sizeBytes();
+    }
+}

@@ -1,0 +1,12 @@
+/**
+ * One roster's graph, and the events that grow it. Start at {@link Epoch}.
+ *
+ * <pre>
+ * Own events         Gate, Author, Tips, Gossip
+ * Peers' events      Intake, Orphans, Orphan, EarlySketches
+ * Missing events     Repair, Relays, Rejoining
+ * Their signatures   Vouching, Cases
+ * Liars              Budgets, Pushes, Forkers
+ * </pre>
+ */
+package coop.tidewater.node.core.gossip;

@@ -1,0 +1,89 @@
+package coop.tidewater.node.core.recovery;
+
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.protocol.block.Block;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Cuts a long answer into slices, and joins them again. At the peak one block takes a tenth of a second to upload. Sent
+ * whole, it would hold up its donor's next event for that long, and with it a network that has no node to spare.
+ */
+final class Slices {
+    /** A longer answer is too rare to matter, and goes whole. */
+    private static final int MAX_SLICED_BYTES = 16 << 20;
+
+    /** Slices cannot be checked until their answer ends, so all peers share this room. Whoever takes most loses it. */
+    private static final int MAX_HELD_BYTES = 64 << 20;
+
+    /** What has come of one answer. */
+    private static final class Bodies {
+        final Map<Long, ByteArrayOutputStream> byHeight = new HashMap<>();
+        int sizeBytes;
+    }
+
+    private final Map<Integer, Bodies> byPeer = new HashMap<>();
+    private int heldBytes;
+
+    /** The messages to send: the blocks' bodies in slices, and then the answer without them. */
+    static List<Message> of(Message.Answer answer) {
+        if (!(answer instanceof Message.Blocks(List<Block> blocks))
+                || answer.sizeBytes() <= Message.Slice.MAX_BYTES
+                || answer.sizeBytes() > MAX_SLICED_BYTES) {
+            return List.of(answer);
+        }
+        var messages = new ArrayList<Message>();
+        for (Block block : blocks) {
+            byte[] body = block.body();
+            for (int from = 0; from < body.length; from += Message.Slice.MAX_BYTES) {
+                int to = Math.min(body.length, from + Message.Slice.MAX_BYTES);
+                messages.add(new Message.Slice(block.header().height(), Arrays.copyOfRange(body, from, to)));
+            }
+        }
+        messages.add(new Message.Blocks(blocks.stream()
+                .map(block -> new Block(block.certified(), new byte[0]))
+                .toList()));
+        return messages;
+    }
+
+    void keep(int peer, Message.Slice slice) {
+        Bodies bodies = byPeer.computeIfAbsent(peer, _ -> new Bodies());
+        bodies.byHeight
+                .computeIfAbsent(slice.height(), _ -> new ByteArrayOutputStream())
+                .writeBytes(slice.bytes());
+        bodies.sizeBytes += slice.bytes().length;
+        heldBytes += slice.bytes().length;
+        if (bodies.byHeight.size() > Message.Blocks.MAX_BLOCKS) {
+            forget(peer);
+        } else if (heldBytes > MAX_HELD_BYTES) {
+            forget(Collections.max(byPeer.entrySet(), Comparator.comparingInt(held -> held.getValue().sizeBytes))
+                    .getKey());
+        }
+    }
+
+    /** A body that has lost a slice is found out like a forged one, by its hash. */
+    Message.Blocks join(int peer, Message.Blocks answer) {
+        Bodies bodies = byPeer.get(peer);
+        if (bodies == null) {
+            return answer;
+        }
+        forget(peer);
+        var blocks = new ArrayList<Block>();
+        for (Block block : answer.blocks()) {
+            ByteArrayOutputStream body = bodies.byHeight.remove(block.header().height());
+            blocks.add(body == null ? block : new Block(block.certified(), body.toByteArray()));
+        }
+        return new Message.Blocks(blocks);
+    }
+
+    void forget(int peer) {
+        Bodies bodies = byPeer.remove(peer);
+        heldBytes -= bodies == null ? 0 : bodies.sizeBytes;
+    }
+}
