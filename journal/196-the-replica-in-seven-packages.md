@@ -15,7 +15,7 @@ code than before.
 **What the first try showed.** It made twelve of `Peer`'s mutable fields public: every part had been writing its notes there. Three
 were `CatchUp`'s alone, and moved into it. The rest are behind methods.
 
-**Evidence that nothing changed.** `./commons sim --seeds 60` printed the same report before and after a rehearsal of the move, in
+**Evidence that nothing changed.** `./commons sim --seeds 200` prints the same report at 5d1746e and, after the move, at b1c25fc, in
 every count, except for its wall time.
 
 **Left flat,** each with a map in `package-info.java`: `node.api`, `lab.sim` and `lab.bench`.
