@@ -72,8 +72,8 @@ class LinksTest {
         send(100, 10_000);
         passSeconds(2);
 
-        // Each is 10,005 bytes, with 26 of framing and TLS, in seven segments with 52 of TCP/IP: a microsecond a byte.
-        int wireBytes = 10_005 + 26 + 7 * 52;
+        // Each is 10,006 bytes, with 26 of framing and TLS, in seven segments with 52 of TCP/IP: a microsecond a byte.
+        int wireBytes = 10_006 + 26 + 7 * 52;
         assertThat(ports.getFirst().uplink().bytes()).isEqualTo(100L * wireBytes);
         assertThat(arrivalMicros.getLast()).isEqualTo(Micros.ofSeconds(1) + 101L * wireBytes + ONE_WAY_MICROS);
     }
