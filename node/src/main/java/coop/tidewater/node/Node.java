@@ -129,7 +129,7 @@ public final class Node implements AutoCloseable {
         var settings = Settings.standard(
                 config.eventMillis(), config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
-        var replica = new Replica(start, settings, notary, clock, tapped);
+        var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         var metrics = new Metrics(registry);
         metrics.watchHealth(host, ledger, config.dataFolder());
         metrics.watch(effects, replica.tally(), ledger);

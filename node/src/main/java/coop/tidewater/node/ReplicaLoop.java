@@ -26,6 +26,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final BlockingQueue<Consumer<Replica>> inputs = new LinkedBlockingQueue<>();
     private final Threads threads;
     private final Clock clock;
+    private final SteppedClock replicaClock;
     private final Tap tap;
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
@@ -37,6 +38,13 @@ final class ReplicaLoop implements Mesh.Listener {
         this.tap = tap;
         this.threads = threads;
         this.clock = clock;
+        this.replicaClock = new SteppedClock(clock);
+    }
+
+    /** The clock to make the replica with, just before the loop is started. */
+    Clock replicaClock() {
+        replicaClock.step();
+        return replicaClock;
     }
 
     void post(Consumer<Replica> input) {
@@ -61,6 +69,7 @@ final class ReplicaLoop implements Mesh.Listener {
     void start(Replica replica, Runnable afterTick) {
         threads.start("replica").execute(() -> {
             while (!threads.isStopped()) {
+                replicaClock.step();
                 long dueMillis = replica.tick();
                 afterTick.run();
                 publishProgress(replica);
@@ -84,6 +93,7 @@ final class ReplicaLoop implements Mesh.Listener {
             throw new IllegalStateException("the replica was interrupted", e);
         }
         for (int taken = 1; input != null && !threads.isStopped(); taken++) {
+            replicaClock.step();
             input.accept(replica);
             input = taken < MAX_INPUTS_PER_TICK ? inputs.poll() : null;
         }
