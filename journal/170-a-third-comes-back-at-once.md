@@ -1,6 +1,6 @@
 # 170. A third of the nodes come back at once
 
-**The problem.** On 100 machines, 33 nodes that had missed 200 MB of blocks received 1.7 GB each, took 145 s to serve, and the whole network fell
+**The problem.** On 100 machines, 33 nodes that had missed 200 MB of blocks received up to 1.7 GB each, took 145 s to serve, and the whole network fell
 into overload (journal 097). No scenario had a return in the middle of the peak, so `third-back` was added. It showed the same at once:
 1.7 GB each, and waits that grew for as long as the peak lasted.
 
@@ -32,14 +32,16 @@ One seed each. In the first and fourth rows most nodes served only once the peak
 have `caa9f31`, which carries a retried action once, and so lightens the gossip by almost a third; no run separates that from causes 3 and 4. Nor does any
 run separate the slices from the larger share.
 
-**Not built.** For 50 rounds a node still gets each action twice, about 110 MB. Two ways round that were dropped on paper:
+These runs had a depth of 50 rounds. It has since been cut to 24, which halves the time for which a node only listens; docs/BENCHMARKS.md has 300 nodes with that.
+
+**Not built.** For the depth of the graph a node still gets each action twice, about 110 MB at 50 rounds. Two ways round that were dropped on paper:
 
 - *Events without their payloads*, for rounds that are certified. The node would sign some 15 s sooner. But a node must be able to derive again, from
   its own log, every block that it has signed (P1), and must never build on a payload that nobody holds. Both arguments would need redoing.
 - *Blocks as lists of events*, which the listener holds already. It would have to check their signatures, or trust a list of forgeries that it cannot
   check before applying.
 
-**Still there.** When the floor arrives, the node admits all 50 rounds in one go on the replica's thread. The simulator charges nothing for that. At 300
-nodes they are some 45,000 events, which by journal 093's costs is several seconds in which the node's own clients wait.
+**Still there.** When the floor arrives, the node admits all those rounds in one go on the replica's thread. The simulator charges nothing for that. At 300
+nodes and 24 rounds they are some 19,000 events, which by journal 093's costs is about three seconds in which the node's own clients wait.
 
 **Wrong guess:** that the returners' signature checks were to blame. They check none in blocks, and none in events of certified rounds.
