@@ -25,3 +25,5 @@ short of processor time for another reason ([092](092-who-checks-which-signature
 **The choice.** ZGC for a node with at least 2 GB of heap and four cores, and G1 below that, where many nodes share a machine.
 ZGC uses all the heap that it is given. It gets no huge pages on a stock Linux, so the gain of [021](021-the-state-is-dense-arrays.md)
 is given up. That G1 with a large young generation would do as well at 300 nodes has not been ruled out: the run for it failed.
+
+That choice was later reversed: [180](180-a-fixed-heap-touched-in-advance.md).
