@@ -4,8 +4,8 @@
 2.73, in longer runs, and with other changes between. The collector ([180](180-a-fixed-heap-touched-in-advance.md)) and the compiler
 ([181](181-compile-less.md)) account for 0.3 of that. BENCHMARKS.md has the table of threads.
 
-**Signatures are 1.25 cores**, with the events' own. A check takes 36 µs in a plain loop, and a profile puts 96% of its time in
-Corretto's native call, so keeping parsed keys would gain nothing. Only a batch verifier would. None was found for Java, and a
+**Signatures are 1.25 cores**, with the events' own. A check takes 36 µs in a plain loop, and a profile puts nine tenths of its time in
+Corretto's native check and 4% in parsing the key, so keeping parsed keys would gain little. Only a batch verifier would. None was found for Java, and a
 wrapper around Rust's would put a second language into the node.
 
 **The rest is flat.** In a profile at 16,000 actions a second, no method of ours on the replica's thread had more than 0.035 core. The
