@@ -9,6 +9,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -19,7 +20,7 @@ final class Conduct {
     private final Referee referee;
     private final int node;
     private final Predicate<EventRef> cannotHaveKnown;
-    private final long[] newestLogged;
+    private final long[] newestHeld;
     private final Map<Place, Hash> published = new HashMap<>();
 
     /** For each own event and each block of this life, how much of the log must be on disk before it is shown. */
@@ -27,6 +28,7 @@ final class Conduct {
 
     private final Map<Long, Long> shareNeeds = new HashMap<>();
 
+    private long heldEpoch;
     private long eventsLogged;
     private long eventsSynced;
     private long highestRound = -1;
@@ -36,13 +38,16 @@ final class Conduct {
     /** @param cannotHaveKnown whether nothing could have told the node that it had signed this slot before */
     Conduct(Referee referee, int node, int nodes, Predicate<EventRef> cannotHaveKnown) {
         this.cannotHaveKnown = cannotHaveKnown;
-        this.newestLogged = new long[nodes];
-        Arrays.fill(newestLogged, -1);
+        this.newestHeld = new long[nodes];
         this.referee = referee;
         this.node = node;
     }
 
-    void restarted() {
+    /** What was logged but never synced may be gone. */
+    void restarted(List<Event> onDisk) {
+        Arrays.fill(newestHeld, -1);
+        heldEpoch = 0;
+        onDisk.forEach(this::holds);
         eventNeeds.clear();
         shareNeeds.clear();
         eventsSynced = eventsLogged;
@@ -50,12 +55,22 @@ final class Conduct {
 
     void logged(Event event, boolean isOwn) {
         eventsLogged++;
-        newestLogged[event.creator()] =
-                Math.max(newestLogged[event.creator()], event.ref().packedSlot());
+        holds(event);
         if (isOwn) {
             eventNeeds.put(event.ref(), eventsLogged);
             highestRound = Math.max(event.epoch() == epoch ? highestRound : -1, event.round());
             epoch = event.epoch();
+        }
+    }
+
+    private void holds(Event event) {
+        if (event.epoch() > heldEpoch) {
+            Arrays.fill(newestHeld, -1);
+            heldEpoch = event.epoch();
+        }
+        if (event.epoch() == heldEpoch) {
+            newestHeld[event.creator()] =
+                    Math.max(newestHeld[event.creator()], event.ref().packedSlot());
         }
     }
 
@@ -95,8 +110,9 @@ final class Conduct {
         }
     }
 
-    boolean hasLoggedThrough(EventRef event) {
-        return newestLogged[event.creator()] >= event.packedSlot();
+    /** Whether the node, in its present life, has the slot or something later. */
+    boolean holdsThrough(long eventEpoch, EventRef event) {
+        return heldEpoch > eventEpoch || (heldEpoch == eventEpoch && newestHeld[event.creator()] >= event.packedSlot());
     }
 
     long eventsLogged() {

@@ -9,8 +9,11 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Progress;
 import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -35,6 +38,7 @@ final class Machine implements Clock {
     private Logbook logbook;
     private Books books;
     private @Nullable Backup backup;
+    private @Nullable Hearsay hearsay;
     private boolean diskIsOriginal = true;
     private boolean wasRestoredSilently;
     private boolean hasForkedUnawares;
@@ -146,18 +150,33 @@ final class Machine implements Clock {
         wasRestoredSilently = true;
     }
 
+    /** Its log, as a new process has read it. */
+    void opened(List<Event> logged) {
+        conduct.restarted(logged);
+        hearsay = wasRestoredSilently ? new Hearsay(id, logged) : null;
+    }
+
+    /** Kept only after an old disk that nobody declared. */
+    Optional<Hearsay> hearsay() {
+        return Optional.ofNullable(hearsay);
+    }
+
     /**
-     * With an old disk that nobody declared, a network that stands still, and no running peer that holds the slot, a node
-     * sees just what it would see had it never signed, and then it must sign. From here on it counts among the faulty.
+     * With an old disk that nobody declared, a network that stands still, and no word of its newer events, a node sees
+     * just what it would see had it never signed them, and then it must sign. From here on it counts among the faulty.
+     * A peer that answered and holds the slot should have said so, and then nothing is excused.
      */
     private boolean forkedUnawares(EventRef event) {
-        boolean isUnaware = wasRestoredSilently
-                && process()
-                        .filter(running -> running.replica().tally().count(Tally.Mark.STARTS_FROM_DISK) > 0)
-                        .isPresent()
+        Hearsay told = hearsay;
+        if (told == null || process == null || !diskIsOriginal) {
+            return false;
+        }
+        Roster roster = process.roster();
+        boolean isUnaware = process.replica().tally().count(Tally.Mark.STARTS_FROM_DISK) > 0
+                && told.givesNoCauseForDoubt(roster, nowMillis())
                 && world.machines().stream()
-                        .filter(peer -> peer != this && peer.process != null && peer.reasonsToBeFrozen == 0)
-                        .noneMatch(peer -> peer.conduct.hasLoggedThrough(event));
+                        .filter(peer -> peer.isAwake() && told.hasAnswered(peer.id, roster))
+                        .noneMatch(peer -> peer.conduct.holdsThrough(roster.epoch(), event));
         if (isUnaware) {
             hasForkedUnawares = true;
             corrupt(Middleman.NONE);
@@ -179,6 +198,10 @@ final class Machine implements Clock {
 
     boolean diskIsOriginal() {
         return diskIsOriginal;
+    }
+
+    boolean isAwake() {
+        return process != null && !agenda.isFrozen();
     }
 
     void freeze() {

@@ -75,7 +75,7 @@ final class NodeProcess implements Effects, Port.Listener {
                 machine.diskIsOriginal(),
                 machine.random().nextLong());
         replica = new Replica(start, world.settings(), notary, machine, this);
-        Middleman.Channel receiver = replica::receive;
+        Middleman.Channel receiver = this::hear;
         toReplica = (peer, message) -> machine.middleman().incoming(peer, message, receiver);
         restorer = new Restorer(books, input -> {
             input.accept(replica);
@@ -174,6 +174,11 @@ final class NodeProcess implements Effects, Port.Listener {
         tickSoon();
     }
 
+    private void hear(int peer, Message message) {
+        machine.hearsay().ifPresent(told -> told.heard(peer, message, roster, machine.nowMillis()));
+        replica.receive(peer, message);
+    }
+
     private void synced(long mark) {
         replica.synced(mark);
         tickSoon();
@@ -223,6 +228,7 @@ final class NodeProcess implements Effects, Port.Listener {
         boolean isOwn = notary.hasJustSigned(event);
         if (isOwn) {
             world.referee().signed(machine.id(), roster, event.round());
+            machine.hearsay().ifPresent(told -> told.knows(event));
         }
         scribe.append(event, isOwn);
     }

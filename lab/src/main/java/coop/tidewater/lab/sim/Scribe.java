@@ -33,7 +33,7 @@ final class Scribe {
 
     List<Event> open() {
         List<Event> events = machine.logbook().open();
-        machine.conduct().restarted();
+        machine.opened(events);
         return events;
     }
 

@@ -119,7 +119,7 @@ final class Simulation {
 
     private void regroup(Consumer<World> change) {
         change.accept(world);
-        world.referee().stalls().regrouped(world.network().groups());
+        world.referee().stalls().regrouped(world.groups());
     }
 
     private boolean isSound() {

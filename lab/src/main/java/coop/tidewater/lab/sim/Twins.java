@@ -12,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * Each of the nodes is started a second time, unmodified, from a copy of its disk. The copies talk to one another and to
- * some of the honest nodes, and the originals to one another and to the rest.
+ * some of the honest nodes, and the originals to one another and to the rest. A copy outlives a crash of its original,
+ * and no partition comes between two copies.
  *
  * @param areApart whether the two sides hear nothing of each other through the twins. If not, only own events are split
  */
@@ -26,6 +27,7 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
             original.corrupt(new Original(new Mole(world, original), copy));
             copy.corrupt(new Copy(new Mole(world, copy), copies));
         }
+        world.wireTogether(List.copyOf(copies.values()));
         copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes()));
     }
 

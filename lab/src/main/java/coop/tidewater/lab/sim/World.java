@@ -8,6 +8,7 @@ import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.node.core.edge.Settings;
 import coop.tidewater.protocol.Genesis;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -26,6 +27,7 @@ final class World {
     private final List<Draws> draws;
     private final List<Machine> machines = new ArrayList<>();
     private final List<Crowd> crowds = new ArrayList<>();
+    private final List<List<Machine>> wiredTogether = new ArrayList<>();
 
     World(Plan plan, Scheduler scheduler) {
         this.plan = plan;
@@ -102,6 +104,26 @@ final class World {
 
     List<Machine> honestMachines() {
         return machines.stream().filter(Machine::isHonest).toList();
+    }
+
+    /** These twins talk to one another past the network, for as long as they run. */
+    void wireTogether(List<Machine> twins) {
+        wiredTogether.add(twins);
+    }
+
+    /** The groups of awake nodes that are joined by any path, through the network or between twins. */
+    List<BitSet> groups() {
+        var groups = new ArrayList<>(network.groups());
+        for (List<Machine> twins : wiredTogether) {
+            var joined = new BitSet();
+            twins.stream().filter(Machine::isAwake).forEach(twin -> joined.set(twin.id()));
+            List<BitSet> reached = groups.stream().filter(joined::intersects).toList();
+            reached.forEach(joined::or);
+            groups.removeAll(reached);
+            groups.add(joined);
+        }
+        groups.removeIf(BitSet::isEmpty);
+        return groups;
     }
 
     /** The highest round that anyone has signed an event of. */

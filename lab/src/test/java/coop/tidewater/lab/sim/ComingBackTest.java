@@ -160,6 +160,33 @@ class ComingBackTest {
         assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
     }
 
+    /** The one fork that no node can avoid. */
+    @Test
+    void anOldDiskForksInAStandstillIfOnlyASilentPeerHoldsAnythingNewer() {
+        Result result = restoreInAStandstill(4);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of("forks_after_an_undeclared_old_disk")).isOne();
+    }
+
+    @Test
+    void aNodeThatIsToldOfANewerEventOfItsOwnSitsOutAStandstill() {
+        Result result = restoreInAStandstill(3.5);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+    }
+
+    /** From second 4, node 3's events reach only node 1, which nobody hears. */
+    private static Result restoreInAStandstill(double backupSeconds) {
+        return new Script(4)
+                .during(backupSeconds, backupSeconds + 0.01, new Trouble.Backup(List.of(3)))
+                .during(4, 12, new Trouble.Partition(List.of(1), List.of(0, 2, 3), true))
+                .during(4, 4.4, new Trouble.Partition(List.of(3), List.of(0, 2), true))
+                .during(4.3, 4.4, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.OLD_COPY))
+                .run(13);
+    }
+
     /** The rest are no supermajority, so the node has every block, and still cannot get past its former self. */
     @Test
     void aNodeThatLostItsDiskDoesNotSayThatItServesUntilItMaySign() {

@@ -26,4 +26,19 @@ class FailedSeedsTest {
     void seed107580AFloodOfParcelsFillsAThinDownlink() {
         passes(107_580);
     }
+
+    @Test
+    void seed1005433AllLoseAnEventWithTheirPowerAndItsCreatorGetsAnOldDisk() {
+        passes(1_005_433);
+    }
+
+    @Test
+    void seed1006221ATwinOutlivesItsOriginalAndCompletesASupermajority() {
+        passes(1_006_221);
+    }
+
+    @Test
+    void seed1021062TheOnlyPeerWithANodesNewerEventsLosesThemWithItsPower() {
+        passes(1_021_062);
+    }
 }

@@ -3,8 +3,10 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,41 @@ class StallsTest {
 
         assertThat(stalls.allows(roster(1, 2, 3, 4, 5), 0)).isTrue();
         assertThat(stalls.allows(roster(1, 2, 3, 4, 5), 1)).isFalse();
+    }
+
+    @Test
+    void twinsJoinOnlyTheGroupsThatTheyAreAwakeIn() {
+        var seen = new ArrayList<Set<BitSet>>();
+        new Script(7)
+                .during(1, 4, new Twins(List.of(1, 2), List.of(0, 5), false))
+                .during(1, 5, new Trouble.Crash(List.of(2, 4), false))
+                .during(1, 5, new Trouble.Partition(List.of(3), List.of(0, 1, 5, 6), false))
+                .during(2, 3, new Trouble.Pause(List.of(2)))
+                .during(1.5, 2.5, new Survey(seen))
+                .during(3.5, 4.5, new Survey(seen))
+                .run(5);
+
+        Set<BitSet> withTheTwin = Set.of(group(3), group(0, 1, 2, 5, 6));
+        Set<BitSet> withoutIt = Set.of(group(3), group(0, 1, 5, 6));
+        assertThat(seen).isEqualTo(List.of(withTheTwin, withoutIt, withTheTwin, withoutIt));
+    }
+
+    /** No trouble at all: it notes who is together as it begins and ends. */
+    private record Survey(List<Set<BitSet>> seen) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            seen.add(Set.copyOf(world.groups()));
+        }
+
+        @Override
+        public void end(World world) {
+            begin(world);
+        }
     }
 
     private static Roster roster(long epoch, int... nodes) {
