@@ -16,7 +16,7 @@ Not naming a tip is nearly free: if the event is sound and others have it, they 
 
 | Run, simulated, seed 1 | Before (`425c2b1`) | After |
 |---|---|---|
-| `fork-bomb --no-suspension --peak-seconds 8`, 300 nodes | p99 9,287 ms, 1.0 rounds a second | [BENCHMARKS.md](../docs/BENCHMARKS.md) has the full length |
+| `fork-bomb --no-suspension --peak-seconds 8`, 300 nodes | p99 9,287 ms, 1.0 rounds a second | p99 3,647 ms over the full 30 s (`9f8bb9e`, which also has a depth of 24) |
 | `hoard --nodes 61 --peak-seconds 10` | about one round a second; stopped at second 14 | 3.25 rounds a second (8 s, at a twentieth of the rate) |
 | `LiarsTest`'s flood of orphans, against a bound of twice the healthy run | 2% below it | 2,317 events against 1,977 healthy |
 
