@@ -1,7 +1,6 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.History.Nature;
-import coop.tidewater.lab.load.Recorder.Sent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
@@ -21,6 +20,7 @@ final class Probe {
     private final int fault;
     private final int node;
     private final IntConsumer onServed;
+    private long attempts;
     private boolean isSubmitting;
     private boolean isReceipted;
     private OptionalDouble servedSeconds = OptionalDouble.empty();
@@ -35,12 +35,7 @@ final class Probe {
     }
 
     void schedule() {
-        int prober = stage.cast().prober(node);
-        Action action =
-                Action.sign(stage.network(), prober, stage.cast().key(prober), fault, new Operation.Transfer(0, 1));
-        loop.at(
-                stage.workload().faults().get(fault).endSeconds(),
-                () -> ask(recorder.enter(action, Nature.MUST_SUCCEED)));
+        loop.at(stage.workload().faults().get(fault).endSeconds(), this::ask);
     }
 
     boolean isOver() {
@@ -51,28 +46,36 @@ final class Probe {
         return new Performance.Comeback(fault, node, servedSeconds);
     }
 
-    private void ask(Sent sent) {
+    private void ask() {
         if (isOver()) {
             return;
         }
         if (isReceipted) {
-            read(sent.action().signer());
+            read();
         } else if (!isSubmitting) {
             isSubmitting = true;
             recorder.submit(
-                    sent,
+                    recorder.enter(freshAction(), Nature.MUST_SUCCEED),
                     node,
                     false,
                     _ -> {
                         isReceipted = true;
-                        read(sent.action().signer());
+                        read();
                     },
                     _ -> isSubmitting = false);
         }
-        loop.at(loop.seconds() + PERIOD_SECONDS, () -> ask(sent));
+        loop.at(loop.seconds() + PERIOD_SECONDS, this::ask);
     }
 
-    private void read(long prober) {
+    /** An earlier one may have been applied in a block that the node then skipped, whose receipts only other nodes have. */
+    private Action freshAction() {
+        int prober = stage.cast().prober(node);
+        long number = attempts++ * stage.workload().faults().size() + fault;
+        return Action.sign(stage.network(), prober, stage.cast().key(prober), number, new Operation.Transfer(0, 1));
+    }
+
+    private void read() {
+        int prober = stage.cast().prober(node);
         recorder.read(prober, new Query.OfAccount(prober), recorder.highestPosition(), node, answer -> {
             if (!isOver()) {
                 servedSeconds = OptionalDouble.of(answer.seconds());
