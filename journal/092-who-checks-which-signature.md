@@ -16,4 +16,4 @@ short of processor time vouches late, so the others step in, so they are short o
 
 **What to try next.** The pool checks in order of arrival, so the checks that others wait for queue behind those that are
 merely a precaution. And a check that has not begun is never called off, though enough vouches may come before its event is
-applied. Doing first-line duty first, and trusting up to the moment of applying, should make the state unstable. Neither is built.
+applied. Doing first-line duty first, and trusting up to the moment of applying, should make the state unstable. Both were built later: [146](146-slack-instead-of-a-cliff.md).

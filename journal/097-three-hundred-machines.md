@@ -1,4 +1,6 @@
-# 300 real machines do not hold the peak yet
+# 300 real machines did not hold the peak at first
+
+[147](147-three-hundred-machines-again.md) has the runs that did.
 
 **Expected.** The simulator gives p99 0.88 s, and one real node among 299 played ones used 3.09 of its 4 cores. The real
 machines also pay up to 0.8 core for their tunnels, so there was no slack, and that showed.
