@@ -26,3 +26,7 @@ goes by what the node was told (`Hearsay`):
 
 So it excuses more in the first two rows, where the node can know nothing, and less in the last two. `ComingBackTest` scripts the second
 row. Two new planted bugs, `newer-own-event-ignored` and `standstill-not-waited-out`, show that a faulty `Gate` is not excused.
+
+**A later failure was the node's: 1080176, P6.** With `maxOtherParents` at 1, an event names the tip that was named longest ago. Two
+nodes that had lost their disks signed nothing behind their gates, so each chose the other's old tip every time, and never drafted an
+event of a safe round. Until its gate is passed, a node now names every tip. A real node always did: only simulations set that limit.

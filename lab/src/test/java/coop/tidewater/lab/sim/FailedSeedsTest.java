@@ -41,4 +41,9 @@ class FailedSeedsTest {
     void seed1021062TheOnlyPeerWithANodesNewerEventsLosesThemWithItsPower() {
         passes(1_021_062);
     }
+
+    @Test
+    void seed1080176TwoNodesBehindTheirGatesNameOnlyEachOther() {
+        passes(1_080_176);
+    }
 }

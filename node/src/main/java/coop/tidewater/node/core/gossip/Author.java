@@ -178,7 +178,9 @@ final class Author {
     private void createIfOfUse(boolean isDue, boolean isCurrent) {
         Event selfParent = newest == null ? null : graph.find(newest);
         boolean isFree = newest == null || newest.index() + 1 < freeEvents;
-        List<EventRef> parents = parents(selfParent, isFree ? pace.maxOtherParents() : roster.size());
+        // The tips take turns only as events are signed, so behind the gate a stale one would be chosen every time.
+        List<EventRef> parents =
+                parents(selfParent, isFree && gate.isPassed() ? pace.maxOtherParents() : roster.size());
         Draft draft = graph.draft(self, parents);
         boolean advances = draft.round() > round();
         int index = advances || newest == null ? 0 : newest.index() + 1;
