@@ -14,6 +14,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -28,7 +29,7 @@ import java.util.stream.LongStream;
  * have been pruned, and a snapshot leaves a gap.
  */
 final class History {
-    /** Most requests for a receipt are retries, within seconds of its block. Any other has a whole block read and hashed. */
+    /** Most requests for a receipt are retries, within seconds of its block. Any other is read from the disk. */
     private static final int MAX_CACHED_ACTIONS = 1 << 19;
 
     private static final int MAX_CACHED_BLOCKS = 256;
@@ -47,6 +48,7 @@ final class History {
         BlockHeader header = block.header();
         batch.add(Run.of(Table.BLOCK_HEADERS, header.height(), block::encode));
         batch.add(Run.of(Table.BLOCK_BODIES, header.height(), link.body()));
+        ReceiptPages.save(header.height(), link.outcomes(), batch);
         if (header.endsEpoch()) {
             batch.add(Run.of(
                     Table.EPOCH_CHANGES,
@@ -149,6 +151,16 @@ final class History {
             }
         }
         return low;
+    }
+
+    /** A receipt that the pages do not give has the whole block read, which is what a short block always takes. */
+    Optional<Receipt> receipt(long height, Hash actionId) {
+        return cached(height)
+                .flatMap(block -> block.find(actionId))
+                .or(() -> certifiedHeader(height)
+                        .flatMap(block -> ReceiptPages.of(block, disk))
+                        .flatMap(pages -> pages.find(actionId)))
+                .or(() -> receipts(height).flatMap(block -> block.find(actionId)));
     }
 
     Optional<Receipts> receipts(long height) {

@@ -301,10 +301,10 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return held == null ? Standing.OPEN : held.state().standing(action);
     }
 
-    /** The receipt of one of the last 33 million actions or so. It may wait for the disk, and read a whole block. */
+    /** The receipt of one of the last 33 million actions or so. It may wait for the disk. */
     public Optional<Receipt> receipt(Hash actionId) {
-        return reading(() -> books().index()
-                .search(actionId, height -> vault.history().receipts(height).flatMap(block -> block.find(actionId))));
+        return reading(() ->
+                books().index().search(actionId, height -> vault.history().receipt(height, actionId)));
     }
 
     /** Whether a snapshot lately took this ledger past blocks whose receipts other nodes still give. */

@@ -56,6 +56,10 @@ final class Outcomes {
         return tree.path(index);
     }
 
+    List<Hash> subtreeRoots(int level) {
+        return tree.subtreeRoots(level);
+    }
+
     /** Or -1. */
     int indexOf(Hash id) {
         for (int i = 0; i < outcomes.length; i++) {

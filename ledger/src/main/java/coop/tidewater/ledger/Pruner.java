@@ -50,6 +50,19 @@ final class Pruner {
         if (prunedHeight > 0) {
             forgetBelow(prunedHeight);
         }
+        forgetUnindexedPages();
+    }
+
+    /** Even an archive has no use for the pages of receipts that the {@link ReceiptIndex} no longer leads to. */
+    private void forgetUnindexedPages() {
+        stretches.descendingKeySet().stream()
+                .skip(ReceiptIndex.SEGMENTS)
+                .findFirst()
+                .ifPresent(height -> disk.then(store -> forgetReceiptPagesBelow(height, store)));
+    }
+
+    private static void forgetReceiptPagesBelow(long height, Store store) {
+        store.forgetBelow(Table.RECEIPT_PAGES, ReceiptPages.firstKeyOf(height));
     }
 
     private void forgetBelow(long height) {
@@ -57,6 +70,7 @@ final class Pruner {
             store.sync(); // A start replays the blocks after the last checkpoint that is durable.
             store.forgetBelow(Table.BLOCK_BODIES, height);
             store.forgetBelow(Table.BLOCK_HEADERS, height);
+            forgetReceiptPagesBelow(height, store);
         });
     }
 

@@ -18,6 +18,7 @@ public enum Table {
     MISSING_PAGES,
     BLOCK_HEADERS,
     BLOCK_BODIES,
+    RECEIPT_PAGES,
     EPOCH_CHANGES,
     /** By a checkpoint's height, the bytes of the blocks since the one before. */
     HISTORY_SIZES,
