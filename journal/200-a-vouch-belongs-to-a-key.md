@@ -14,7 +14,7 @@ reached the replica, and that it no longer does.
 | **The mesh passes a vouch on only if its own roster is of that epoch, and seats that key** | It loses the vouches of a moment at each seam, and those events are checked instead. |
 
 A status is attributed by seat in the same way, and has to cross epochs. A replaced key can therefore have one last answer counted by
-a `Gate` that is still shut. That is left as it is.
+a `Gate` that is still shut. That was left as it was, until [220](220-the-replica-knows-each-links-key.md).
 
 The peer protocol's version is now 2. Parcels, fork proofs and the depth of the graph had changed while it stayed at 1, so two
 releases would have linked up, and could have ordered a late event differently.

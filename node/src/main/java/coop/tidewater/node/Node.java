@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
 
         var registry = new PrometheusRegistry();
         int cores = Runtime.getRuntime().availableProcessors();
-        Executor checkers = threads.humblePool("signatures", Math.max(1, cores - 1));
+        int checkers = Math.max(1, cores - 1);
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
@@ -107,7 +107,7 @@ public final class Node implements AutoCloseable {
                 threads.start("log"),
                 mark -> loop.post(replica -> replica.synced(mark)),
                 data::ownEventIsDurable);
-        var signatures = new SignaturePool(network, checkers);
+        var signatures = new SignaturePool(network, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
         var notary = new KeyNotary(keys);

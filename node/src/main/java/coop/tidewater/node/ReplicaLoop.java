@@ -6,6 +6,7 @@ import coop.tidewater.node.core.edge.Progress;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
+import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -113,8 +114,8 @@ final class ReplicaLoop implements Mesh.Listener {
     }
 
     @Override
-    public void connected(int peer) {
-        post(replica -> replica.connected(peer));
+    public void connected(int peer, PublicKey key) {
+        post(replica -> replica.connected(peer, key));
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -65,8 +66,12 @@ final class SignaturePool {
     private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
     private final Queue<Check> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
 
-    SignaturePool(Hash network, Executor threads) {
+    /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
+    private final Semaphore turns;
+
+    SignaturePool(Hash network, Executor threads, int threadCount) {
         this.network = network;
+        this.turns = new Semaphore(threadCount);
         this.threads = threads;
     }
 
@@ -86,10 +91,24 @@ final class SignaturePool {
 
     private <T extends Runnable> void offer(Queue<T> queue, T work) {
         queue.add(work);
-        threads.execute(() -> {
+        askForTurn();
+    }
+
+    private void askForTurn() {
+        if (!(urgent.isEmpty() && ranked.isEmpty()) && turns.tryAcquire()) {
+            threads.execute(this::takeTurn);
+        }
+    }
+
+    /** Work that finds no turn free is not forgotten, since every turn looks again after it has ended. */
+    private void takeTurn() {
+        try {
             Runnable next = urgent.poll();
             Optional.ofNullable(next != null ? next : ranked.poll()).ifPresent(Runnable::run);
-        });
+        } finally {
+            turns.release();
+            askForTurn();
+        }
     }
 
     /** Waits for the events' verdicts, and lends a hand with those that no thread has begun. */
@@ -130,6 +149,7 @@ final class SignaturePool {
         });
         // Threads that stay busy never reach the last ranks, where a finished task would keep its actions.
         ranked.removeIf(check -> check.task.isDone());
+        urgent.removeIf(work -> work instanceof Check check && check.task.isDone());
     }
 
     /** Finds the items that are well-signed actions. */
@@ -153,6 +173,6 @@ final class SignaturePool {
     }
 
     int checksQueued() {
-        return ranked.size();
+        return urgent.size() + ranked.size();
     }
 }

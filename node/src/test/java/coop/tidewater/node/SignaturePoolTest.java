@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,9 +32,10 @@ class SignaturePoolTest {
     private static final Hash NETWORK = GENESIS.hash();
     private static final Roster ROSTER = GENESIS.roster();
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
+    private static final int THREADS = 2;
 
     private final Queue<Runnable> turns = new ArrayDeque<>();
-    private final SignaturePool pool = new SignaturePool(NETWORK, turns::add);
+    private final SignaturePool pool = new SignaturePool(NETWORK, turns::add, THREADS);
     private final List<Event> vouchedFor = new ArrayList<>();
 
     @Test
@@ -42,7 +44,7 @@ class SignaturePoolTest {
         check(1, Hash.ZERO);
         pool.trust(check(2, NETWORK), ROSTER);
 
-        turns.forEach(Runnable::run);
+        takeAllTurns();
 
         assertThat(vouchedFor).containsExactly(good);
     }
@@ -68,6 +70,29 @@ class SignaturePoolTest {
         }
 
         assertThat(pool.checksQueued()).isZero();
+    }
+
+    @Test
+    void threadsThatGetNoTimeAtAllHaveOneTurnEachWaiting() {
+        for (int round = 0; round < 20; round++) {
+            Event event = check(round, NETWORK);
+            pool.trust(event, ROSTER);
+            pool.finish(List.of(event), ROSTER);
+            pool.forgetBelow(0, 0);
+        }
+        assertThat(turns).hasSize(THREADS);
+        assertThat(pool.checksQueued()).isZero();
+
+        List<Event> later =
+                IntStream.range(20, 30).mapToObj(round -> check(round, NETWORK)).toList();
+        takeAllTurns();
+        assertThat(vouchedFor).containsExactlyElementsOf(later.reversed());
+    }
+
+    private void takeAllTurns() {
+        while (!turns.isEmpty()) {
+            turns.remove().run();
+        }
     }
 
     private Event check(int round, Hash signedFor) {

@@ -14,6 +14,7 @@ import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -146,7 +147,7 @@ public final class PlayedNodes implements AutoCloseable {
         }
 
         @Override
-        public void connected(int peer) {
+        public void connected(int peer, PublicKey key) {
             gossipThread.execute(() -> linked(nodes.get(index)));
         }
 

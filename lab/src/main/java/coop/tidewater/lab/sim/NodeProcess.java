@@ -158,7 +158,7 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void connected(int peer) {
-        replica.connected(peer);
+        replica.connected(peer, world.machines().get(peer).seat().nodeKey());
         tickSoon();
     }
 

@@ -30,6 +30,7 @@ import coop.tidewater.node.core.shared.Durability;
 import coop.tidewater.node.core.shared.Peers;
 import coop.tidewater.node.core.shared.Tempo;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
@@ -109,9 +110,9 @@ public final class Replica {
         epoch = begin(start.roster(), false);
     }
 
-    /** The link to this peer is up. A link that replaces another is a disconnection followed by a connection. */
-    public void connected(int peer) {
-        context.peers().connected(peer);
+    /** A link to this key's holder is up. A link that replaces another is a disconnection followed by a connection. */
+    public void connected(int peer, PublicKey key) {
+        context.peers().connected(peer, key);
         epoch.greet(peer);
         chain.resendShares(peer);
     }

@@ -2,7 +2,6 @@ package coop.tidewater.node.net;
 
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
@@ -23,6 +22,7 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +157,7 @@ final class Link extends ByteToMessageDecoder {
         isGuide = mesh.takesAsGuide(this);
         if (!isGuide) {
             peer = mesh.identify(this);
-            mesh.opened(this);
+            mesh.opened(this, Objects.requireNonNull(key));
         }
     }
 
@@ -172,9 +172,6 @@ final class Link extends ByteToMessageDecoder {
             return;
         }
         traffic.receivedMessages.increment();
-        if (message instanceof Vouch vouch && !mesh.holdsItsSeatIn(vouch.epoch(), this)) {
-            return;
-        }
         if (message instanceof Sketch sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             sketch.checkAhead(key);

@@ -83,7 +83,8 @@ public final class Mesh implements AutoCloseable {
 
     /** Called on the mesh's thread. For each peer, messages come between connecting and disconnecting. */
     public interface Listener {
-        void connected(int peer);
+        /** @param key the one that the other end has proved to hold */
+        void connected(int peer, PublicKey key);
 
         void disconnected(int peer);
 
@@ -286,7 +287,7 @@ public final class Mesh implements AutoCloseable {
     }
 
     /** A peer that calls again has given up on its old link, so the newer one wins. */
-    void opened(Link link) {
+    void opened(Link link, PublicKey key) {
         strangers.remove(link);
         Link old = links.put(link.peer(), link);
         if (old != null) {
@@ -297,7 +298,7 @@ public final class Mesh implements AutoCloseable {
         traffic.linksOpened.increment();
         dialer.succeeded(link.peer());
         LOG.log(INFO, "linked to node " + link.peer());
-        listener.connected(link.peer());
+        listener.connected(link.peer(), key);
     }
 
     void closed(Link link, Throwable failure) {
@@ -338,14 +339,6 @@ public final class Mesh implements AutoCloseable {
 
     boolean isCreatorOf(Sketch sketch, int peer) {
         return roster.creatorOf(peer) == sketch.ref().creator();
-    }
-
-    /**
-     * A vouch is unsigned, and the replica knows only the seat that it came from. One that a key sent ahead, just before it
-     * was replaced, would count in the next epoch as the word of the seat's new holder: one liar more than is allowed for.
-     */
-    boolean holdsItsSeatIn(long epoch, Link link) {
-        return epoch == roster.epoch() && isWelcome(link);
     }
 
     LongFrames longFrames() {

@@ -8,12 +8,12 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -135,19 +136,17 @@ class MeshTest {
         assertThat(zero.heard).isEmpty();
     }
 
-    /** The replica may be in the epoch before or after when it gets to a vouch, and there the seat may have another key. */
+    /** The replica may be in the epoch before or after when it gets to a message, and there the seat may have another key. */
     @Test
-    void aKeyCanVouchOnlyInAnEpochThatIsKnownToSeatIt() throws Exception {
-        var present = new Roster(5, both.seats());
-        zero.start(present);
-        one.start(present);
-        assertThat(List.of(zero.next(), one.next())).containsExactly("linked 1", "linked 0");
+    void theListenerIsToldWhichKeySpeaksForASeat() throws Exception {
+        link();
+        var newOne = new Peer(1);
+        var next = new Roster(1, List.of(zero.seat, newOne.seat));
+        zero.mesh.follow(next);
+        newOne.start(next);
 
-        for (long epoch : List.of(6L, 4L, 5L)) {
-            one.send(0, Vouch.of(epoch, List.of()));
-        }
-
-        assertThat(((Vouch) zero.next()).epoch()).isEqualTo(5);
+        assertThat(List.of(zero.next(), zero.next())).containsExactly("lost 1", "linked 1");
+        assertThat(zero.keysOfLinks).containsExactly(one.seat.nodeKey(), newOne.seat.nodeKey());
     }
 
     @Test
@@ -258,6 +257,7 @@ class MeshTest {
         final NodeKeys keys = NodeKeys.generate();
         final Address address = FreePorts.next();
         final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        final List<PublicKey> keysOfLinks = new CopyOnWriteArrayList<>();
         final Seat seat;
         Mesh mesh;
         volatile boolean isStuck;
@@ -307,7 +307,8 @@ class MeshTest {
         }
 
         @Override
-        public void connected(int peer) {
+        public void connected(int peer, PublicKey key) {
+            keysOfLinks.add(key);
             heard.add("linked " + peer);
         }
 

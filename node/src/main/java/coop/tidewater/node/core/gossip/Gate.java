@@ -73,13 +73,15 @@ final class Gate {
     }
 
     void answered(int peer, Message.Status status) {
-        if (isPassed() || roster.creatorOf(peer) < 0) {
+        if (isPassed()) {
             return;
         }
-        if (!hasEnoughAnswers()) {
-            stillSinceMillis = context.nowMillis();
+        if (context.peers().get(peer).holdsItsSeatIn(roster)) {
+            if (!hasEnoughAnswers()) {
+                stillSinceMillis = context.nowMillis();
+            }
+            claimedRounds.putIfAbsent(peer, status.round());
         }
-        claimedRounds.putIfAbsent(peer, status.round());
         status.yourNewest()
                 .filter(this::isOwn)
                 .ifPresent(own ->

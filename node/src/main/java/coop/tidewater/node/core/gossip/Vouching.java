@@ -156,7 +156,7 @@ public final class Vouching {
 
     public void receive(int peer, Vouch vouch) {
         int voucher = roster.creatorOf(peer);
-        if (voucher >= 0
+        if (context.peers().get(peer).holdsItsSeatIn(roster)
                 && vouch.epoch() == roster.epoch()
                 && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER
                 && vouchedSlots

@@ -1,7 +1,10 @@
 package coop.tidewater.node.core.shared;
 
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Roster;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 public final class Peer {
@@ -27,6 +30,10 @@ public final class Peer {
     public final Allowance servedBytes = new Allowance();
 
     boolean isConnected;
+
+    /** Of its newest link. */
+    @Nullable
+    PublicKey key;
 
     /** As of its last claim. It has no use for new events yet. */
     boolean isFarBehind;
@@ -70,6 +77,15 @@ public final class Peer {
 
     public boolean isConnected() {
         return isConnected;
+    }
+
+    /**
+     * Whether its unsigned word counts as its seat's. Around a change of keys the links and the replica are not in the same
+     * epoch, and the key that is not this roster's would be one liar more than is allowed for.
+     */
+    public boolean holdsItsSeatIn(Roster roster) {
+        int creator = roster.creatorOf(id);
+        return creator >= 0 && roster.seat(creator).nodeKey().equals(key);
     }
 
     public boolean isFarBehind() {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.core.shared;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayList;
@@ -54,12 +55,13 @@ public final class Peers {
         return peer;
     }
 
-    public void connected(int id) {
+    public void connected(int id, PublicKey key) {
         Peer peer = get(id);
         if (!peer.isConnected && roster.creatorOf(id) >= 0) {
             seated.add(peer);
         }
         peer.isConnected = true;
+        peer.key = key;
     }
 
     public void disconnected(int id) {

@@ -1,0 +1,77 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Tricks;
+import coop.tidewater.node.core.edge.Tally.Mark;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What a replica meets for a moment at a change of keys, drawn out: a link from a key that its roster does not seat. */
+class ReplacedKeyTest {
+    private static final List<Integer> REPLACED = List.of(1);
+
+    /** Node 0 starts again in a standstill, and of the two that answer it only node 3 holds its seat. */
+    @Test
+    void itsStatusIsNoAnswerToAShutGate() {
+        var stillShut = new Look(machine -> {
+            assertThat(machine.progress().orElseThrow().waitingFor()).contains("1 more peers to say where they stand");
+            assertThat(machine.counts().of(Mark.STARTS_FROM_DISK)).isEqualTo(1);
+        });
+        Result result = new Script(4)
+                .during(4, 12, new OtherKey())
+                .during(4, 12, new Trouble.Crash(List.of(2), false))
+                .during(4, 5, new Trouble.Crash(List.of(0), false))
+                .during(11, 11.5, stillShut)
+                .run(12);
+
+        assertThat(result.violations()).isEmpty();
+    }
+
+    /** With the forger's own signature, one more vouch would be enough. */
+    @Test
+    void itsVouchGetsNoForgeryTrusted() {
+        Result result = new Script(4)
+                .withoutSuspension()
+                .during(4, 8, new OtherKey())
+                .during(4.1, 7.9, new Trouble.Lie(List.of(0, 1), "vouches", Tricks::vouchFalsely))
+                .run(8);
+
+        assertThat(result.violations()).isEmpty();
+    }
+
+    private record OtherKey() implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return REPLACED;
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines(REPLACED)
+                    .forEach(machine -> machine.restartAs(
+                            CheapNotary.newKeysFor(machine.id(), 1).seat()));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapNotary.seatOf(machine.id())));
+        }
+    }
+
+    private record Look(Consumer<Machine> atNodeZero) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            atNodeZero.accept(world.machines().getFirst());
+        }
+
+        @Override
+        public void end(World world) {}
+    }
+}
