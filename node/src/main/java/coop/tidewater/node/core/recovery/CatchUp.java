@@ -82,7 +82,7 @@ public final class CatchUp {
     private final NavigableMap<Long, Arrival> arrivals = new TreeMap<>();
 
     private final Map<Integer, Source> sources = new HashMap<>();
-    private final Slices slices = new Slices();
+    private final Slices slices = new Slices(this::isAwaited);
 
     private long arrivedBytes;
     private double usualBlockBytes = Message.Blocks.TARGET_BYTES / 4.0;
@@ -218,6 +218,10 @@ public final class CatchUp {
 
     private long asksOf(Peer peer) {
         return asks.values().stream().filter(ask -> ask.peer == peer).count();
+    }
+
+    private boolean isAwaited(int peer) {
+        return asksOf(context.peers().get(peer)) > 0;
     }
 
     public void disconnected(int peer) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Cuts a long answer into slices, and joins them again. At the peak one block takes a tenth of a second to upload. Sent
@@ -19,7 +20,10 @@ final class Slices {
     /** A longer answer is too rare to matter, and goes whole. */
     private static final int MAX_SLICED_BYTES = 16 << 20;
 
-    /** Slices cannot be checked until their answer ends, so all peers share this room. Whoever takes most loses it. */
+    /**
+     * Slices cannot be checked until their answer ends, so all peers share this room. Overdue answers lose it first, or
+     * liars that never end theirs could each hold a little less than an honest one needs. Only a few are ever awaited.
+     */
     private static final int MAX_HELD_BYTES = 64 << 20;
 
     /** What has come of one answer. */
@@ -29,7 +33,13 @@ final class Slices {
     }
 
     private final Map<Integer, Bodies> byPeer = new HashMap<>();
+    private final IntPredicate isAwaited;
     private int heldBytes;
+
+    /** @param isAwaited tells the peers that were asked for blocks, and are not overdue */
+    Slices(IntPredicate isAwaited) {
+        this.isAwaited = isAwaited;
+    }
 
     /** The messages to send: the blocks' bodies in slices, and then the answer without them. */
     static List<Message> of(Message.Answer answer) {
@@ -59,12 +69,20 @@ final class Slices {
                 .writeBytes(slice.bytes());
         bodies.sizeBytes += slice.bytes().length;
         heldBytes += slice.bytes().length;
-        if (bodies.byHeight.size() > Message.Blocks.MAX_BLOCKS) {
+        if (bodies.byHeight.size() > Message.Blocks.MAX_BLOCKS || bodies.sizeBytes > MAX_SLICED_BYTES) {
             forget(peer);
-        } else if (heldBytes > MAX_HELD_BYTES) {
-            forget(Collections.max(byPeer.entrySet(), Comparator.comparingInt(held -> held.getValue().sizeBytes))
-                    .getKey());
         }
+        while (heldBytes > MAX_HELD_BYTES) {
+            forget(leastDeserving());
+        }
+    }
+
+    private int leastDeserving() {
+        return Collections.max(
+                        byPeer.entrySet(),
+                        Comparator.comparing((Map.Entry<Integer, Bodies> held) -> !isAwaited.test(held.getKey()))
+                                .thenComparingInt(held -> held.getValue().sizeBytes))
+                .getKey();
     }
 
     /** A body that has lost a slice is found out like a forged one, by its hash. */

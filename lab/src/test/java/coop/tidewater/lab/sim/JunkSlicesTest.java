@@ -1,0 +1,106 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.node.core.message.Message;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Two donors of seven lie with their slices. Those with enough accomplices to fill the room are in {@code SlicesTest}. */
+class JunkSlicesTest {
+    private static final int RETURNER = 6;
+    private static final Set<Integer> LIARS = Set.of(0, 1);
+    private static final int HEALED_SECOND = 40;
+
+    private long junkBytes;
+    private long lagBlocks;
+    private final Set<Integer> liarsHeard = new HashSet<>();
+
+    @Test
+    void aNodeCatchesUpAmongDonorsWhoseAnswersAreJumbledOrNeverEnd() {
+        Result result = new Script(7)
+                .withLongPosts()
+                .during(3, 25, new Trouble.Crash(List.of(RETURNER), false))
+                .during(24, HEALED_SECOND, new UnhelpfulNetwork())
+                .during(24, HEALED_SECOND, new Trouble.Lie(List.of(0), _ -> neverEnds()))
+                .during(24, HEALED_SECOND, new Trouble.Lie(List.of(1), _ -> jumbles()))
+                .run(HEALED_SECOND);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(liarsHeard).isEqualTo(LIARS);
+        assertThat(junkBytes).as("more than one peer may have held").isGreaterThan(16 << 20);
+        assertThat(result.counts().of(Mark.BLOCKS_REJECTED)).isPositive();
+        assertThat(lagBlocks).as("it caught up while they still lied").isLessThan(3);
+    }
+
+    /** Once asked, it sends a slice of junk with every other message. */
+    private static Middleman neverEnds() {
+        var wasAsked = new AtomicBoolean();
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (message instanceof Message.Blocks || message instanceof Message.Slice) {
+                    wasAsked.set(true);
+                    return;
+                }
+                links.pass(peer, message);
+                if (peer == RETURNER && wasAsked.get()) {
+                    links.pass(peer, new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]));
+                }
+            }
+        };
+    }
+
+    /** True bytes, but twice, and as the next block's too. */
+    private static Middleman jumbles() {
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, message);
+                if (message instanceof Message.Slice slice) {
+                    links.pass(peer, slice);
+                    links.pass(peer, new Message.Slice(slice.height() + 1, slice.bytes()));
+                }
+            }
+        };
+    }
+
+    /** It loses every offer of a snapshot, and the honest donors' answers until the returner has tried both liars. */
+    private final class UnhelpfulNetwork implements Trouble, Middleman {
+        @Override
+        public List<Integer> nodes() {
+            return List.of(RETURNER);
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines().get(RETURNER).delayBy(this);
+        }
+
+        @Override
+        public void end(World world) {
+            Machine returner = world.machines().get(RETURNER);
+            lagBlocks = world.machines().get(2).books().certified().height()
+                    - returner.books().certified().height();
+            returner.delayBy(Middleman.NONE);
+        }
+
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            if (message instanceof Message.Slice slice && LIARS.contains(peer)) {
+                liarsHeard.add(peer);
+                junkBytes += peer == 0 ? slice.bytes().length : 0;
+            }
+            boolean isDonation = message instanceof Message.Slice || message instanceof Message.Blocks;
+            boolean isLost = isDonation && !LIARS.contains(peer) && !liarsHeard.equals(LIARS);
+            if (!isLost && !(message instanceof Message.Offer)) {
+                replica.pass(peer, message);
+            }
+        }
+    }
+}
