@@ -94,6 +94,19 @@ test("a receipt that one node keeps back is fetched from another", async () => {
   assert.equal((await client.submit(used, trying)).inclusion.position, 9_999n);
 });
 
+test("a node that skipped the receipt sends the client on, and is not taken to say that there is none", async () => {
+  const skipped = Frame.encode({
+    kind: "reply",
+    tag: 0n,
+    reply: { kind: "problem", name: "outcome-unknown", detail: "ask another" },
+  });
+  const { client, reasons, trying } = await clientOf(skipped, skipped, receiptFor(used));
+  assert.equal((await client.submit(used, trying)).inclusion.position, 9_999n);
+  assert.deepEqual(reasons, ["outcome-unknown", "outcome-unknown"]);
+
+  await assert.rejects((await clientOf(skipped)).client.submit(used, trying), NoAnswer);
+});
+
 test("a used number is reported once every node has been asked", async () => {
   const { client, reasons, trying } = await clientOf(account("closed"), "", account("closed"));
   await assert.rejects(client.submit(used, { ...trying, patienceMillis: Infinity }), new ActionClosed("already-used"));
