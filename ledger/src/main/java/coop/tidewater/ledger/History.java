@@ -74,8 +74,14 @@ final class History {
     }
 
     Optional<Block> block(long height) {
-        return certifiedHeader(height)
-                .flatMap(header -> disk.get(Table.BLOCK_BODIES, height).map(body -> new Block(header, body)));
+        return block(height, Toll.FREE);
+    }
+
+    Optional<Block> block(long height, Toll toll) {
+        return certifiedHeader(height).flatMap(certified -> {
+            toll.pay(certified.header().actionCount());
+            return disk.get(Table.BLOCK_BODIES, height).map(body -> new Block(certified, body));
+        });
     }
 
     List<Block> blocks(long fromHeight, long newestHeight, int maxCount, long maxBytes) {
@@ -121,15 +127,16 @@ final class History {
      * At the last position of a block it is that block's state root. Before that it is the previous block's root, folded
      * with each action and outcome since; those determine the state.
      */
-    Optional<Hash> stateHashAt(long position, long newestHeight) {
+    Optional<Hash> stateHashAt(long position, long newestHeight, Toll toll) {
         long height = firstHeightReaching(position, newestHeight);
         Optional<BlockHeader> block =
                 header(height).filter(found -> position == 0 || found.firstPosition() <= position);
         if (block.isEmpty() || position == block.get().position()) {
             return block.map(BlockHeader::stateRoot);
         }
+        toll.pay(block.get().actionCount()); // Even from memory, the fold is a hash for each action.
         return header(height - 1)
-                .flatMap(previous -> receipts(height).map(receipts -> {
+                .flatMap(previous -> receipts(height, Toll.FREE).map(receipts -> {
                     Hash hash = previous.stateRoot();
                     for (int i = 0; i < position - previous.position(); i++) {
                         hash = Merkle.nodeHash(hash, receipts.leaf(i));
@@ -154,23 +161,22 @@ final class History {
     }
 
     /** A receipt that the pages do not give has the whole block read, which is what a short block always takes. */
-    Optional<Receipt> receipt(long height, Hash actionId) {
+    Optional<Receipt> receipt(long height, Hash actionId, Toll toll) {
         return cached(height)
                 .flatMap(block -> block.find(actionId))
                 .or(() -> certifiedHeader(height)
                         .flatMap(block -> ReceiptPages.of(block, disk))
                         .flatMap(pages -> pages.find(actionId)))
-                .or(() -> receipts(height).flatMap(block -> block.find(actionId)));
+                .or(() -> receipts(height, toll).flatMap(block -> block.find(actionId)));
     }
 
-    Optional<Receipts> receipts(long height) {
+    /** An old block is not cached, or whoever asks for those could push out the ones that retries need. */
+    private Optional<Receipts> receipts(long height, Toll toll) {
         return cached(height)
-                .or(() -> block(height).map(block -> {
-                    var receipts = new Receipts(
-                            block.certified(), new Outcomes(BlockBody.of(block).entries()));
-                    cache(receipts);
-                    return receipts;
-                }));
+                .or(() -> block(height, toll)
+                        .map(block -> new Receipts(
+                                block.certified(),
+                                new Outcomes(BlockBody.of(block).entries()))));
     }
 
     synchronized void cache(Receipts receipts) {

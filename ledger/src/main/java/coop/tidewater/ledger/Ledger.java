@@ -303,8 +303,12 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** The receipt of one of the last 33 million actions or so. It may wait for the disk. */
     public Optional<Receipt> receipt(Hash actionId) {
+        return receipt(actionId, Toll.FREE);
+    }
+
+    public Optional<Receipt> receipt(Hash actionId, Toll toll) {
         return reading(() ->
-                books().index().search(actionId, height -> vault.history().receipt(height, actionId)));
+                books().index().search(actionId, height -> vault.history().receipt(height, actionId, toll)));
     }
 
     /** Whether a snapshot lately took this ledger past blocks whose receipts other nodes still give. */
@@ -312,13 +316,18 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return books().archivist().checkpoint().followsAGap(certified().header());
     }
 
+    /** For an action whose number is used, and that has no receipt here: whether another node may well have one. */
+    public boolean mayHaveSkipped(Action action, Toll toll) {
+        return lacksRecentReceipts() && !holdsRivalOf(action, toll);
+    }
+
     /** Whether another action is known to have used this one's number. It is noted only while recent receipts are lacking. */
-    public boolean holdsRivalOf(Action action) {
+    private boolean holdsRivalOf(Action action, Toll toll) {
         Hash number = ReceiptIndex.numberOf(action);
         return reading(() -> books().index()
                         .search(
                                 number,
-                                height -> vault.history().block(height).stream()
+                                height -> vault.history().block(height, toll).stream()
                                         .flatMap(block -> BlockBody.of(block).entries().stream())
                                         .map(BlockBody.Entry::action)
                                         .filter(user ->
@@ -340,10 +349,14 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** Empty if that position is not yet certified here, or its block is not kept. */
     public Optional<Hash> stateHashAt(long position) {
+        return stateHashAt(position, Toll.FREE);
+    }
+
+    public Optional<Hash> stateHashAt(long position, Toll toll) {
         BlockHeader newest = certified().header();
         return position < 0 || position > newest.position()
                 ? Optional.empty()
-                : reading(() -> vault.history().stateHashAt(position, newest.height()));
+                : reading(() -> vault.history().stateHashAt(position, newest.height(), toll));
     }
 
     /** The block with the action at that position; empty if it is not yet certified here, or is not kept. */

@@ -91,9 +91,10 @@ class SnapshotTest {
                 .flatMap(block -> BlockBody.of(block).entries().stream())
                 .map(BlockBody.Entry::action)
                 .toList();
-        assertThat(ledger.holdsRivalOf(rivalOf(actions.getFirst()))).isFalse();
-        assertThat(ledger.holdsRivalOf(rivalOf(actions.getLast()))).isTrue();
-        assertThat(ledger.holdsRivalOf(actions.getLast())).isFalse();
+        assertThat(ledger.mayHaveSkipped(rivalOf(actions.getFirst()), Toll.FREE))
+                .isTrue();
+        assertThat(ledger.mayHaveSkipped(rivalOf(actions.getLast()), Toll.FREE)).isFalse();
+        assertThat(ledger.mayHaveSkipped(actions.getLast(), Toll.FREE)).isTrue();
     }
 
     private Action rivalOf(Action action) {

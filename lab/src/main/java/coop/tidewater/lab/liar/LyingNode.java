@@ -224,6 +224,6 @@ public final class LyingNode implements Tap, Insider {
 
     @Override
     public void smuggle(List<Item> items) {
-        parts().post().accept(replica -> replica.screened(new Message.Parcel(0, List.of()), items));
+        parts().post().accept(replica -> replica.screened(new Message.Parcel(0, List.of(), true), items));
     }
 }

@@ -96,7 +96,7 @@ final class NodeProcess implements Effects, Port.Listener {
     }
 
     void smuggle(List<Item> items) {
-        later(0, () -> replica.screened(new Message.Parcel(0, List.of()), items));
+        later(0, () -> replica.screened(new Message.Parcel(0, List.of(), true), items));
     }
 
     void kill() {

@@ -88,7 +88,8 @@ public final class ApiServer implements AutoCloseable {
         this.host = host;
         this.desk = new Desk(ledger, host, this::onDeskThread, this::conclude);
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
-        this.reads = new Reads(ledger, host, heldReads, desk::size);
+        var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
         this.pages = new Pages(ledger, host, registry);
         this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
         this.gallery = new Gallery(ledger, host, metrics);

@@ -14,8 +14,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +35,8 @@ import java.util.function.BiConsumer;
 final class Desk {
     static final Problem BUSY =
             new Problem(Code.OVERLOADED, "it has too much to order, or too few of its peers take part");
+    static final Problem SLOW_DOWN = new Problem(
+            Code.OVERLOADED, BUSY.detail() + "; this account has many actions waiting, and should send fewer");
     static final Problem FULL = new Problem(Code.OVERLOADED, "too many actions wait here for their receipts");
 
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
@@ -99,7 +101,7 @@ final class Desk {
     /** Any thread may call this, with actions that were still open at that height or later. */
     void take(List<Arrival> arrivals, long checkedAtHeight) {
         thread.execute(() -> {
-            var taken = new EnumMap<Manner, List<Pending>>(Manner.class);
+            var taken = new LinkedHashMap<Manner, List<Pending>>();
             for (Arrival arrival : arrivals) {
                 // A block that came in between may hold the action, and its receipts have gone by.
                 if (checkedAtHeight < receiptedHeight && ledger.standing(arrival.action()) != Standing.OPEN) {
@@ -115,11 +117,9 @@ final class Desk {
     }
 
     private Manner mannerOf(Arrival arrival) {
-        if (arrival.ticket().request() instanceof Request.Submit submit && submit.isRepeat()) {
-            return Manner.REPEAT;
-        }
-        boolean isModest = countByAccount.getOrDefault(arrival.action().signer(), 0) <= Limits.MODEST_PER_ACCOUNT;
-        return isModest ? Manner.PLAIN : Manner.BULK;
+        return new Manner(
+                arrival.ticket().request() instanceof Request.Submit submit && submit.isRepeat(),
+                countByAccount.getOrDefault(arrival.action().signer(), 0) > Limits.MODEST_PER_ACCOUNT);
     }
 
     /** Present if the action is new to the desk and now on it. */
@@ -153,12 +153,12 @@ final class Desk {
 
     private void takeBack(Manner manner, List<Pending> offered, Set<Item> refused) {
         // A bulk action may be refused only to slow its sender, which is no reason to turn others away.
-        if (manner != Manner.BULK) {
+        if (!manner.isBulk()) {
             turnstile.hostRefused(System.nanoTime());
         }
         for (Pending entry : offered) {
             if (refused.contains(entry.action.toItem()) && remove(entry)) {
-                entry.waiters.forEach(ticket -> ticket.answer(BUSY));
+                entry.waiters.forEach(ticket -> ticket.answer(manner.isBulk() ? SLOW_DOWN : BUSY));
             }
         }
     }

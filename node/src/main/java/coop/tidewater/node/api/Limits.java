@@ -47,6 +47,14 @@ final class Limits {
 
     static final Duration MAX_READ_WAIT = Duration.ofSeconds(2);
 
+    /** A block this short costs no more to hash again than a page of a long one, which any old receipt takes. */
+    static final int FREELY_REHASHED_ACTIONS = 256;
+
+    /** In longer blocks, for all clients together: ten times the peak, and 50 s of the peak at once. */
+    static final int REHASHED_ACTIONS_PER_SECOND = 400_000;
+
+    static final int REHASHED_ACTIONS_AT_ONCE = 2_000_000;
+
     /** One answer holds blocks up to this size, or else a single block. */
     static final int BLOCKS_ANSWER_BYTES = 1 << 20;
 

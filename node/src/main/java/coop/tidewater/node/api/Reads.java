@@ -20,15 +20,17 @@ final class Reads {
     private static final System.Logger LOG = System.getLogger(Reads.class.getName());
 
     /** A member who took "already used" for "not applied" would pay twice. */
-    private static final Problem SKIPPED = new Problem(
+    static final Problem SKIPPED = new Problem(
             Code.OUTCOME_UNKNOWN, "its number is used, and this node skipped the blocks with the receipt; ask another");
 
     private final Ledger ledger;
     private final Host host;
     private final HeldReads held;
     private final LongSupplier pendingActions;
+    private final OldBlocks oldBlocks;
 
-    Reads(Ledger ledger, Host host, HeldReads held, LongSupplier pendingActions) {
+    Reads(Ledger ledger, Host host, HeldReads held, LongSupplier pendingActions, OldBlocks oldBlocks) {
+        this.oldBlocks = oldBlocks;
         this.ledger = ledger;
         this.host = host;
         this.held = held;
@@ -49,7 +51,7 @@ final class Reads {
         }
     }
 
-    private Response answer(Request request) {
+    Response answer(Request request) {
         try {
             return switch (request) {
                 case Request.Read read -> new Response.Value(ledger.read(read.query()));
@@ -58,7 +60,7 @@ final class Reads {
                             .orElseGet(() -> notFound(
                                     "receipt for that action; it may still be applied, or have been long ago"));
                 case Request.StateHashAt at ->
-                    ledger.stateHashAt(at.position())
+                    ledger.stateHashAt(at.position(), oldBlocks)
                             .<Response>map(Response.StateHash::new)
                             .orElseGet(() -> notFound("block with position " + at.position() + " any more"));
                 case Request.Blocks blocks ->
@@ -77,18 +79,14 @@ final class Reads {
         var closed = new Response.Closed(ledger.read(new Query.OfAccount(action.signer())));
         return switch (closed.standingOf(action)) {
             case NUMBER_USED, NUMBER_RETIRED ->
-                receipt(action.id()).or(() -> Optional.of(mayHaveSkipped(action) ? SKIPPED : closed));
+                receipt(action.id()).or(() -> Optional.of(ledger.mayHaveSkipped(action, oldBlocks) ? SKIPPED : closed));
             case EXPIRED -> Optional.of(closed);
             case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> Optional.empty();
         };
     }
 
-    private boolean mayHaveSkipped(Action action) {
-        return ledger.lacksRecentReceipts() && !ledger.holdsRivalOf(action);
-    }
-
     private Optional<Response> receipt(Hash actionId) {
-        return ledger.receipt(actionId).map(Response.Receipted::new);
+        return ledger.receipt(actionId, oldBlocks).map(Response.Receipted::new);
     }
 
     Response.Status status() {
@@ -108,6 +106,9 @@ final class Reads {
     }
 
     static Problem failed(RuntimeException cause) {
+        if (cause instanceof OldBlocks.SpentException) {
+            return new Problem(Code.OVERLOADED, String.valueOf(cause.getMessage()));
+        }
         if (cause instanceof NotHeldException) {
             return new Problem(Code.NOT_READY, cause.getMessage() + "; try again");
         }

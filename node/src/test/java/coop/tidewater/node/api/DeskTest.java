@@ -9,6 +9,7 @@ import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
@@ -20,6 +21,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +185,20 @@ class DeskTest {
         assertThat(other.join().outcome().succeeded()).isTrue();
         assertThat(run.stream().map(receipt -> receipt.join().position()).distinct())
                 .hasSameSizeAs(run);
+    }
+
+    @Test
+    void callingEveryActionARepeatDoesNotHideABulkSender() throws Exception {
+        var manners = new ArrayList<Manner>();
+        while (manners.size() <= Limits.MODEST_PER_ACCOUNT) {
+            var _ = client.repeat(node.payment(0));
+            manners.add(node.manners.get(node.submitted.take()));
+        }
+        assertThat(manners.removeLast()).isEqualTo(new Manner(true, true));
+        assertThat(manners).containsOnly(Manner.REPEAT);
+
+        node.full = true;
+        assertThat(failureOf(client.repeat(node.payment(0))).problem()).isEqualTo(Desk.SLOW_DOWN);
     }
 
     @Test

@@ -194,6 +194,16 @@ class LyingNodeTest {
         assertThat(liar.asked).hasPositiveValue();
     }
 
+    /** It waits for no timer, and does not take the answer for the last word. */
+    @Test
+    void aNodeThatSkippedTheReceiptSendsTheClientOnAtOnce() {
+        liar.alwaysSays(node.ledger, Reads.SKIPPED);
+        try (LedgerClient client = liarFirst(new Patience(Duration.ofHours(1), Duration.ofHours(1)))) {
+            assertThat(client.submit(paid).join()).isEqualTo(receipt);
+        }
+        assertThat(liar.asked).hasValue(1);
+    }
+
     @Test
     void aReadNeverGoesBehindAReceipt() {
         liar.script = request -> Liar.frames(

@@ -49,6 +49,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -67,6 +68,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     final ApiServer api;
     final BlockingQueue<Item> submitted = new LinkedBlockingQueue<>();
     final BlockingQueue<Item> settled = new LinkedBlockingQueue<>();
+    final Map<Item, Manner> manners = new ConcurrentHashMap<>();
     volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
     volatile boolean full;
     long timeMillis = 1000;
@@ -172,6 +174,7 @@ final class ScriptedNode implements Host, AutoCloseable {
         if (full) {
             refused.accept(actions);
         } else {
+            actions.forEach(action -> manners.put(action, manner));
             submitted.addAll(actions);
         }
     }

@@ -73,7 +73,8 @@ public final class Cargo {
 
     public void screened(Message.Parcel parcel, List<Item> wellSigned) {
         sizeBytes -= parcel.sizeBytes();
-        wellSigned.forEach(this::add);
+        // Another copy may have left in an event while this one was being checked.
+        wellSigned.stream().filter(item -> parcel.insists() || isNew(item)).forEach(this::add);
         Peer sender = senders.remove(parcel);
         if (sender != null && wellSigned.size() < parcel.items().size()) {
             sender.offended(parcel.items().size());

@@ -106,16 +106,16 @@ public final class Outbox {
             return true;
         }
         long now = context.nowMillis();
-        long queuedMillis = Math.max(waitedMillis(queue), manner == Manner.REPEAT ? waitedMillis(repeats) : 0);
+        long queuedMillis = Math.max(waitedMillis(queue), manner.isRepeat() ? waitedMillis(repeats) : 0);
         if (queuedMillis > MAX_QUEUE_MILLIS
                 || unsettledBytes >= BASE_UNSETTLED_BYTES + MAX_HOLD_SECONDS * settledBytes.perSecond(now)) {
             return false;
         }
-        if (manner == Manner.BULK && brake.refuses(Math.max(queuedMillis, unappliedMillis))) {
+        if (manner.isBulk() && brake.refuses(Math.max(queuedMillis, unappliedMillis))) {
             context.tally().add(Mark.ITEMS_BRAKED);
             return false;
         }
-        var outgoing = new Outgoing(item, now, manner == Manner.REPEAT ? MAX_MEETINGS : 0);
+        var outgoing = new Outgoing(item, now, manner.isRepeat() ? MAX_MEETINGS : 0);
         unsettled.put(item, outgoing);
         unsettledBytes += item.encodedBytes();
         lineFor(outgoing).addLast(outgoing);
@@ -158,6 +158,8 @@ public final class Outbox {
         own.forEach(outgoing -> items.add(outgoing.item));
         dispatches.inOwnEvent(own, round);
         Payload payload = Payload.of(items);
+        // Now, since copies keep coming while the event waits for the disk.
+        sightings.note(payload);
         uplink.spend(payload.sizeBytes());
         context.tally().add(Mark.ITEMS_CARRIED, payload.count());
         return payload;
@@ -187,7 +189,9 @@ public final class Outbox {
         creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
         uplink.sawPayload(event.payload().sizeBytes());
         brake.sawItems(event.payload().count());
-        sightings.note(event.payload());
+        if (creator.id != context.self()) {
+            sightings.note(event.payload());
+        }
     }
 
     public void declined(int peer, long number) {
