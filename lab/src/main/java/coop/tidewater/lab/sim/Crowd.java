@@ -38,6 +38,7 @@ final class Crowd {
     private final Waits waits;
     private final List<Errand> receipted = new ArrayList<>();
     private final List<Closure> closures = new ArrayList<>();
+    private final Counts counts = new Counts();
     private int errandsOpen;
     private long actionBytes;
 
@@ -165,7 +166,7 @@ final class Crowd {
                 : errand.dueMicros + Micros.ofSeconds(retry.giveUpSeconds());
         agenda.at(Math.min(giveUpMicros, agenda.nowMicros() + Micros.ofSeconds(retry.afterSeconds())), () -> {
             if (errand.isOpen && agenda.nowMicros() >= giveUpMicros) {
-                finish(errand, false);
+                giveUp(errand, GivingUp.TIMED_OUT);
             } else if (errand.isOpen) {
                 retry(errand, retry.fanout());
                 awaitRetry(errand);
@@ -202,11 +203,10 @@ final class Crowd {
     void answered(Errand errand, Fate fate) {
         if (fate instanceof Fate.Receipted(long position)) {
             noteReceipt(errand, position);
+            finish(errand, agenda.nowMicros() - errand.dueMicros);
         } else if (fate instanceof Fate.Closed closed) {
             closures.add(new Closure(errand.action, closed));
-        }
-        if (errand.isOpen) {
-            finish(errand, errand.position > 0);
+            giveUp(errand, closed.saysAskAnother() ? GivingUp.TOLD_TO_ASK_ANOTHER : GivingUp.TOLD_ALREADY_USED);
         }
     }
 
@@ -224,12 +224,26 @@ final class Crowd {
         }
     }
 
-    private void finish(Errand errand, boolean isReceipted) {
+    private void giveUp(Errand errand, GivingUp why) {
+        if (errand.isOpen && errand.purpose == Errand.Purpose.MIX) {
+            counts.add(why.countName(), 1);
+        }
+        finish(errand, Micros.NEVER);
+    }
+
+    private void finish(Errand errand, long waitMicros) {
+        if (!errand.isOpen) {
+            return;
+        }
         errand.isOpen = false;
         errandsOpen--;
         if (errand.purpose == Errand.Purpose.MIX) {
-            waits.record(errand, isReceipted ? agenda.nowMicros() - errand.dueMicros : Micros.NEVER);
+            waits.record(errand, waitMicros);
         }
+    }
+
+    Counts counts() {
+        return counts;
     }
 
     Agenda agenda() {

@@ -26,6 +26,7 @@ record Result(
         var waits = new Waits(world.plan());
         world.crowds().forEach(crowd -> waits.add(crowd.waits()));
         var counts = new Counts();
+        world.crowds().forEach(crowd -> counts.add(crowd.counts()));
         world.honestMachines().forEach(machine -> counts.add(machine.counts()));
         counts.add(
                 "events_in_stalls_after_a_change_of_roster",

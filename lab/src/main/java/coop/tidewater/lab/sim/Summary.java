@@ -65,6 +65,10 @@ final class Summary {
                 .put("receipted", waits.receipted())
                 .put("given_up", waits.offered() - waits.receipted())
                 .put("max_events_held", maxEventsHeld);
+        ObjectNode reasons = json.putObject("given_up_because");
+        for (GivingUp why : GivingUp.values()) {
+            reasons.put(why.label(), counts.of(why.countName()));
+        }
         json.set("wait_ms", Json.of(waits));
         json.set("healthy_entry_wait_ms", Json.of(healthyEntryWaits));
         counts.byName().forEach(json.putObject("counts")::put);

@@ -20,6 +20,10 @@ class RandomSeedsTest {
             assertThat(result.violations())
                     .as("./commons sim --first-seed %d --seeds 1", seed)
                     .isEmpty();
+            assertThat(result.waits().offered() - result.waits().receipted())
+                    .as("only a node's word that the number is used ends a wait without a receipt")
+                    .isEqualTo(result.counts().of(GivingUp.TOLD_TO_ASK_ANOTHER.countName())
+                            + result.counts().of(GivingUp.TOLD_ALREADY_USED.countName()));
             counts.add(result.counts());
         }
         assertThat(List.of(

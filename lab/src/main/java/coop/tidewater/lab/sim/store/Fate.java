@@ -7,6 +7,10 @@ public sealed interface Fate {
 
     record Receipted(long position) implements Fate {}
 
-    /** Its number is used: by another action, or by itself in a block below the oldest whose receipts must be kept. */
-    record Closed(long receiptsKeptFromHeight) implements Fate {}
+    /**
+     * Its number is used: by another action, or by itself in a block below the oldest whose receipts must be kept.
+     *
+     * @param saysAskAnother a real node would answer "outcome unknown", since it may have skipped the receipt
+     */
+    record Closed(long receiptsKeptFromHeight, boolean saysAskAnother) implements Fate {}
 }

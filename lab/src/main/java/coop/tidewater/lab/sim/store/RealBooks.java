@@ -5,6 +5,7 @@ import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Toll;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shelf;
@@ -205,13 +206,15 @@ public final class RealBooks implements Books {
         return switch (ledger.standing(action)) {
             case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> new Fate.Open();
             case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
-                ledger.receipt(action.id()).map(RealBooks::verified).orElseGet(this::closed);
+                ledger.receipt(action.id()).map(RealBooks::verified).orElseGet(() -> closed(action));
         };
     }
 
     /** A node has no receipts for the blocks that it has pruned, or that a snapshot took it past. */
-    private Fate closed() {
-        return new Fate.Closed(Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS)));
+    private Fate closed(Action action) {
+        return new Fate.Closed(
+                Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS)),
+                ledger.mayHaveSkipped(action, Toll.FREE));
     }
 
     private static Fate verified(Receipt receipt) {

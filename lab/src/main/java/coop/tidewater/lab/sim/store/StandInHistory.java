@@ -261,7 +261,7 @@ public final class StandInHistory {
             }
             return placement.action().equals(action.id())
                     ? new Fate.Receipted(placement.position())
-                    : new Fate.Closed(0);
+                    : new Fate.Closed(0, false);
         }
 
         @Override
