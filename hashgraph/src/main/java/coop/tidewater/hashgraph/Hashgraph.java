@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * IllegalStateException} is a broken {@link Invariant}, on which the node must halt.
  */
 public final class Hashgraph {
+    private final int depth;
     private final Rounds rounds;
     private final Division division;
     private final Consensus consensus;
@@ -28,6 +29,7 @@ public final class Hashgraph {
         if (rosterSize < 1 || rosterSize > Slot.MAX_CREATOR + 1) {
             throw new IllegalArgumentException("a roster cannot have " + rosterSize + " seats");
         }
+        depth = rules.depth();
         rounds = new Rounds(rosterSize, memo);
         division = new Division(rosterSize, rounds);
         consensus = new Consensus(rosterSize, rules, rounds);
@@ -81,6 +83,11 @@ public final class Hashgraph {
     /** Says that the rounds up to this one are settled, and prunes. It may be far ahead of the events held. */
     public void certifiedThrough(long round) {
         consensus.certifiedThrough(round);
+    }
+
+    /** How far the floor is below the certified round. */
+    public int depth() {
+        return depth;
     }
 
     /** The lowest round that is held or admitted. */

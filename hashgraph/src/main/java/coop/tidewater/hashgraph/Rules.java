@@ -7,7 +7,11 @@ package coop.tidewater.hashgraph;
  * @param coinPeriod every voting round whose distance from the candidate is a multiple of this is a coin round
  */
 public record Rules(int depth, int coinPeriod, Judges judges) {
-    public static final Rules STANDARD = new Rules(24, 10, Judges.ANY);
+    public static final int MAX_STANDARD_DEPTH = 24;
+
+    private static final int MIN_STANDARD_DEPTH = 8;
+    private static final int DEPTH_TIMES_SEATS = 384;
+    private static final int STANDARD_COIN_PERIOD = 10;
 
     public Rules {
         if (depth < 1) {
@@ -17,6 +21,23 @@ public record Rules(int depth, int coinPeriod, Judges judges) {
         if (coinPeriod < 3) {
             throw new IllegalArgumentException("the coin period must be at least 3 rounds, not " + coinPeriod);
         }
+    }
+
+    /**
+     * The depth should last a few seconds. With less, a brief lag makes events stale. With more, a node that comes back
+     * takes longer to order again, since it needs that many rounds first. Rounds are slower among more nodes.
+     */
+    public static Rules standard(int rosterSize) {
+        int depth = Math.clamp(DEPTH_TIMES_SEATS / rosterSize, MIN_STANDARD_DEPTH, MAX_STANDARD_DEPTH);
+        return new Rules(depth, STANDARD_COIN_PERIOD, Judges.ANY);
+    }
+
+    public Rules withDepth(int other) {
+        return new Rules(other, coinPeriod, judges);
+    }
+
+    public Rules withJudges(Judges other) {
+        return new Rules(depth, coinPeriod, other);
     }
 
     /** More than two thirds, so that any two supermajorities share an honest creator. */

@@ -23,8 +23,6 @@ import java.util.function.Consumer;
 
 /** The ledger's one writer. It applies in the order asked; the replica slows down when too much is uncertified. */
 final class Applier {
-    private static final int DEPTH = Rules.STANDARD.depth();
-
     private final Executor thread;
     private final Ledger ledger;
     private final SignaturePool signatures;
@@ -106,6 +104,6 @@ final class Applier {
     }
 
     private static long floorAfter(BlockHeader certified) {
-        return certified.nextRound() - 1 - DEPTH;
+        return certified.nextRound() - 1 - Rules.MAX_STANDARD_DEPTH;
     }
 }

@@ -38,9 +38,7 @@ final class Ghostwriter {
 
     private Hashgraph emptyGraph() {
         return new Hashgraph(
-                insider.roster().size(),
-                insider.settings().rules(),
-                insider.settings().memo());
+                insider.roster().size(), insider.rules(), insider.settings().memo());
     }
 
     void learn(Event event) {
@@ -50,8 +48,7 @@ final class Ghostwriter {
         if (event.epoch() != epoch) {
             epoch = event.epoch();
             graph = emptyGraph();
-            graph.certifiedThrough(
-                    event.round() + 2 + insider.settings().rules().depth());
+            graph.certifiedThrough(event.round() + 2 + graph.depth());
             tips.clear();
             waiting.clear();
         }

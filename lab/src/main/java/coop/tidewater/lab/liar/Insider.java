@@ -1,5 +1,6 @@
 package coop.tidewater.lab.liar;
 
+import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Settings;
 import coop.tidewater.node.core.message.Message;
@@ -36,6 +37,10 @@ public interface Insider {
 
     /** Has the replica put these in its next event, unchecked. */
     void smuggle(List<Item> items);
+
+    default Rules rules() {
+        return settings().rules().apply(roster().size());
+    }
 
     default boolean isOwn(EventRef event) {
         return event.creator() == roster().creatorOf(self());

@@ -32,8 +32,8 @@ public enum Twist {
     /** @param alsoMade takes any other event that is invented on the way */
     Event apply(Event event, Insider insider, Consumer<Event> alsoMade) {
         RandomGenerator random = insider.random();
-        long nearFloor = Math.max(
-                0, event.round() - insider.settings().rules().depth() - random.nextInt(1, MAX_CERTIFYING_ROUNDS + 1));
+        long nearFloor =
+                Math.max(0, event.round() - insider.rules().depth() - random.nextInt(1, MAX_CERTIFYING_ROUNDS + 1));
         return switch (this) {
             case NONE -> event;
             case FALSE_ROUND -> inRound(Math.max(0, event.round() + random.nextInt(-2, 4)), event, insider);

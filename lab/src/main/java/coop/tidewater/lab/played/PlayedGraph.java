@@ -49,7 +49,7 @@ final class PlayedGraph {
         this.roster = roster;
         this.wide = wide;
         this.ordered = ordered;
-        graph = new Hashgraph(roster.size(), Rules.STANDARD);
+        graph = new Hashgraph(roster.size(), Rules.standard(roster.size()));
         recent = Stream.<Deque<Made>>generate(ArrayDeque::new)
                 .limit(roster.size())
                 .toList();
@@ -96,7 +96,7 @@ final class PlayedGraph {
         boolean isOnDuty = Math.floorMod(node.id - creator, roster.size()) < Vouch.vouchersWanted(roster);
         for (Made made : recent.get(creator)) {
             EventRef ref = made.event().ref();
-            if (ref.packedSlot() <= namedSlot || ref.round() < graph.highestRound() - Rules.STANDARD.depth() / 2) {
+            if (ref.packedSlot() <= namedSlot || ref.round() < graph.highestRound() - graph.depth() / 2) {
                 return;
             }
             if (made.madeMillis() <= arrivedIfMadeByMillis) {

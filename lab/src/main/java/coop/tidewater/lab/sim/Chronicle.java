@@ -15,12 +15,20 @@ final class Chronicle {
      * The network at the end of a second of the run.
      *
      * @param round the highest signed
+     * @param signing the nodes whose events keep up with it
      * @param lowestHeight and {@code highestHeight} span the certified blocks of the nodes that are running
      * @param eventsHeld by the honest node that holds most, those that wait for parents included
      * @param receipts in all so far
      */
     record Second(
-            int second, long round, long lowestHeight, long highestHeight, int eventsHeld, long receipts, long open) {}
+            int second,
+            long round,
+            long signing,
+            long lowestHeight,
+            long highestHeight,
+            int eventsHeld,
+            long receipts,
+            long open) {}
 
     /** Running totals, at one moment. Lists are by node. */
     record Meters(
@@ -92,6 +100,7 @@ final class Chronicle {
             seconds.add(new Second(
                     seconds.size(),
                     world.highestRound(),
+                    world.machines().stream().filter(world::isSigning).count(),
                     nodes.stream().mapToLong(Progress::certifiedHeight).min().orElse(0),
                     nodes.stream().mapToLong(Progress::certifiedHeight).max().orElse(0),
                     Math.max(0, held.getMax()),

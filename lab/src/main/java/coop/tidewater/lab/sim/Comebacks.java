@@ -49,7 +49,7 @@ final class Comebacks {
     private void look(Machine machine, Progress progress, long nowMicros) {
         if (progress.isCurrent() && progress.certifiedHeight() >= progress.networkHeight() - 1) {
             note(serving, machine, nowMicros);
-            if (machine.conduct().highestRound() >= world.highestRound() - 1) {
+            if (world.isSigning(machine)) {
                 note(signing, machine, nowMicros);
                 if (progress.waitingFor().isEmpty()) {
                     note(whole, machine, nowMicros);

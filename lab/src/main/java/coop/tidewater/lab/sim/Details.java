@@ -114,6 +114,7 @@ record Details(World world, Chronicle chronicle, Waits waits) {
             timeline.addObject()
                     .put("second", second.second())
                     .put("round", second.round())
+                    .put("nodes_signing", second.signing())
                     .put("lowest_height", second.lowestHeight())
                     .put("highest_height", second.highestHeight())
                     .put("events_held", second.eventsHeld())

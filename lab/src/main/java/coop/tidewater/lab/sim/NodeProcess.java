@@ -303,10 +303,8 @@ final class NodeProcess implements Effects, Port.Listener {
             world.referee().certified(certified.header().height(), books);
             desk.review();
             BlockHeader durable = books.durable();
-            machine.logbook()
-                    .trim(
-                            durable.nextEpoch(),
-                            durable.nextRound() - 1 - world.plan().rules().depth());
+            int depth = world.plan().rules().apply(roster.size()).depth();
+            machine.logbook().trim(durable.nextEpoch(), durable.nextRound() - 1 - depth);
         });
     }
 

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 record Plan(
         long seed,
         Population population,
-        Rules rules,
+        IntFunction<Rules> rules,
         IntFunction<Pace> pace,
         Topology topology,
         Costs costs,
@@ -56,7 +56,14 @@ record Plan(
     @Override
     public String toString() {
         return "seed %d: %d nodes, %s, %s, %s, %s%n  %s%n"
-                        .formatted(seed, nodes(), rules, pace.apply(nodes()), costs, topology.access(), membership)
+                        .formatted(
+                                seed,
+                                nodes(),
+                                rules.apply(nodes()),
+                                pace.apply(nodes()),
+                                costs,
+                                topology.access(),
+                                membership)
                 + spells.stream()
                         .sorted(Comparator.comparingLong(Spell::fromMicros))
                         .map(spell -> "  %.3f s to %.3f s: %s"

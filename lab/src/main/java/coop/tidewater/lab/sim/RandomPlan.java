@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 
 /** The run that a seed stands for. Its rules are often far tighter than a real network's, so that rare paths run. */
 final class RandomPlan {
@@ -74,8 +75,8 @@ final class RandomPlan {
         return new Plan(
                 seed,
                 new Population(workload, nodes),
-                rules(),
-                _ -> pace,
+                forAnySize(rules()),
+                forAnySize(pace),
                 topology,
                 new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500)),
                 true,
@@ -84,6 +85,10 @@ final class RandomPlan {
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
                 lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1));
+    }
+
+    private static <T> IntFunction<T> forAnySize(T setting) {
+        return _ -> setting;
     }
 
     private Rules rules() {

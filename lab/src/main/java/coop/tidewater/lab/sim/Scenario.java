@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.net.Topology;
@@ -21,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 
-/** The named runs. All are on the target's links, and all but one have the population and the traffic of workloads/peak.json. */
+/** The named runs. All are on the target's links, and most have the population and the traffic of workloads/peak.json. */
 enum Scenario {
     PEAK,
     /** As many nodes as may be are killed as the peak begins, and restart as it ends. */
@@ -38,6 +37,8 @@ enum Scenario {
     WEAK_UPLINK,
     /** A tenth of the nodes, down from the start, come back together a sixth into the peak, and fetch what 20 minutes of it change. */
     RETURN,
+    /** A third are killed, the busiest fifth are paused, and then a fifth are slowed: workloads/crashes.json, at its own length. */
+    CRASHES,
     /** Forgers, withholders, forkers and a fork bomb set in one after another, as in workloads/liars.json. */
     LIARS,
     /** As many nodes as may be build fork bombs. */
@@ -69,11 +70,13 @@ enum Scenario {
 
     /** In every scenario's workload, the trouble lasts through the second of three phases. */
     Workload workload(Path folder, double peakSeconds) {
-        Workload peak = Workload.read(folder.resolve(this == LIARS ? "liars.json" : "peak.json"));
+        Workload peak = Workload.read(folder.resolve((hasAWorkloadOfItsOwn() ? this : PEAK) + ".json"));
         if (this != STALL) {
-            double timeFactor = (this == THIRD_BACK ? THIRD_BACK_PEAKS : 1)
-                    * peakSeconds
-                    / peak.phases().get(peak.peakPhase()).seconds();
+            double timeFactor = switch (this) {
+                case CRASHES -> peakSeconds / STANDARD_PEAK_SECONDS;
+                case THIRD_BACK -> THIRD_BACK_PEAKS * peakSeconds / peakSecondsOf(peak);
+                default -> peakSeconds / peakSecondsOf(peak);
+            };
             return new Scaling(1, 1, timeFactor, OptionalDouble.empty()).apply(peak);
         }
         Workload.Phase normal = peak.phases().getFirst();
@@ -95,6 +98,14 @@ enum Scenario {
                 List.of());
     }
 
+    private boolean hasAWorkloadOfItsOwn() {
+        return this == LIARS || this == CRASHES;
+    }
+
+    private static double peakSecondsOf(Workload workload) {
+        return workload.phases().get(workload.peakPhase()).seconds();
+    }
+
     Plan plan(long seed, Population population, Tuning tuning) {
         int nodes = population.nodes();
         // The first node has the largest co-op. The last has the smallest, so what it is sent on top is about all it
@@ -113,24 +124,24 @@ enum Scenario {
         return new Plan(
                 seed,
                 population,
-                tuning.rules(Rules.STANDARD),
+                tuning::rules,
                 tuning::pace,
                 Topology.TARGET,
                 tuning.costs(),
                 false,
                 START_MICROS,
-                this == LIARS ? lies(population) : spells,
+                hasAWorkloadOfItsOwn() ? faultsOf(population) : spells,
                 watched,
                 this == HOT_NODE ? 0.2 : 0,
                 Membership.of(nodes, tuning.discipline()));
     }
 
-    private static List<Plan.Spell> lies(Population population) {
+    private static List<Plan.Spell> faultsOf(Population population) {
         return FaultPlan.of(population).strikes().stream()
                 .map(strike -> new Plan.Spell(
                         START_MICROS + Micros.ofSeconds(strike.fault().atSeconds()),
                         START_MICROS + Micros.ofSeconds(strike.fault().endSeconds()),
-                        Trouble.Lie.of((Fault.Lie) strike.fault().effect(), strike.nodes())))
+                        Trouble.of(strike.fault().effect(), strike.nodes())))
                 .toList();
     }
 
@@ -143,7 +154,7 @@ enum Scenario {
                 .limit(third.size())
                 .toList();
         return switch (this) {
-            case PEAK, LIARS -> List.of();
+            case PEAK, CRASHES, LIARS -> List.of();
             case FORK_BOMB -> List.of(Trouble.Lie.of(new Fault.ForkBomb(), third));
             case FORK -> List.of(Trouble.Lie.of(new Fault.Fork(3), third));
             case WITHHOLD -> List.of(Trouble.Lie.of(new Fault.Withhold(), third));

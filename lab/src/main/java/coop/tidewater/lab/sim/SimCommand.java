@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.roster.Roster;
@@ -123,7 +122,7 @@ public final class SimCommand implements Callable<Integer> {
                 .put("first_seed", firstSeed)
                 .put("peak_seconds", peakSeconds)
                 .putPOJO("pace", tuning.pace(size))
-                .putPOJO("rules", tuning.rules(Rules.STANDARD))
+                .putPOJO("rules", tuning.rules(size))
                 .putPOJO("costs", tuning.costs());
         Path workloads = Path.of(System.getProperty("commons.root", "."), "workloads");
         var population = new Population(scenario.workload(workloads, peakSeconds), size);

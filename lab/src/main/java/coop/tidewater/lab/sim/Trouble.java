@@ -4,6 +4,7 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.VoteSplitter;
 import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Fault;
 import java.util.List;
 import java.util.function.Function;
@@ -16,6 +17,17 @@ interface Trouble {
     void begin(World world);
 
     void end(World world);
+
+    static Trouble of(Fault.Effect effect, List<Integer> nodes) {
+        return switch (effect) {
+            case Fault.Kill _ -> new Crash(nodes, false);
+            case Fault.Pause _ -> new Pause(nodes);
+            case Fault.Slow(double delayMillis, double loss, double megabits) ->
+                new PoorLink(nodes, new Conditions(Micros.ofMillis(delayMillis), loss, megabits, megabits));
+            case Fault.Lie lie -> Lie.of(lie, nodes);
+            default -> throw new IllegalArgumentException("no scenario has the fault " + effect);
+        };
+    }
 
     /** The process is killed, or the machine loses power, and at the end it starts again on its own disk. */
     record Crash(List<Integer> nodes, boolean losesPower) implements Trouble {

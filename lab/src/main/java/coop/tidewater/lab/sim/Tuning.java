@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import static java.util.Objects.requireNonNullElse;
+
 import coop.tidewater.hashgraph.Judges;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.sim.time.Micros;
@@ -23,6 +25,10 @@ final class Tuning {
     @Nullable
     Judges judges;
 
+    @Option(names = "--depth", description = "Tuning: the rounds for which an event can still be ordered.")
+    @Nullable
+    Integer depth;
+
     @Option(names = "--sync-millis", description = "Tuning: the mean time of a disk sync (default: ${DEFAULT-VALUE}).")
     double syncMillis = (double) Costs.TARGET.syncMicros() / Micros.PER_MILLI;
 
@@ -37,7 +43,7 @@ final class Tuning {
     }
 
     boolean isStandard() {
-        return !keepsLiars && fields.isEmpty() && judges == null && costs().equals(Costs.TARGET);
+        return !keepsLiars && fields.isEmpty() && judges == null && depth == null && costs().equals(Costs.TARGET);
     }
 
     Pace pace(int rosterSize) {
@@ -55,8 +61,10 @@ final class Tuning {
         return Json.MAPPER.treeToValue(json, Pace.class);
     }
 
-    Rules rules(Rules rules) {
-        return judges == null ? rules : new Rules(rules.depth(), rules.coinPeriod(), judges);
+    Rules rules(int rosterSize) {
+        Rules rules = Rules.standard(rosterSize);
+        return rules.withDepth(requireNonNullElse(depth, rules.depth()))
+                .withJudges(requireNonNullElse(judges, rules.judges()));
     }
 
     Costs costs() {

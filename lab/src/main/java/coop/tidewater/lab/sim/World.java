@@ -127,6 +127,10 @@ final class World {
     }
 
     /** The highest round that anyone has signed an event of. */
+    boolean isSigning(Machine machine) {
+        return machine.conduct().highestRound() >= highestRound() - 1;
+    }
+
     long highestRound() {
         return machines.stream()
                 .mapToLong(machine -> machine.conduct().highestRound())

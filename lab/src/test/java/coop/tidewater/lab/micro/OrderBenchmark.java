@@ -90,7 +90,7 @@ public class OrderBenchmark {
     }
 
     private List<Hashgraph> order(int sharers, Memo memo) {
-        var rules = new Rules(Rules.STANDARD.depth(), Rules.STANDARD.coinPeriod(), judges);
+        Rules rules = Rules.standard(nodes).withJudges(judges);
         List<Hashgraph> graphs = Stream.generate(() -> new Hashgraph(nodes, rules, memo))
                 .limit(sharers)
                 .toList();

@@ -28,7 +28,7 @@ final class WideGraph {
 
     private WideGraph(int nodes, int historiesPerForker) {
         this.nodes = nodes;
-        graph = new Hashgraph(nodes, Rules.STANDARD);
+        graph = new Hashgraph(nodes, Rules.standard(nodes));
         for (int creator = 0; creator < nodes; creator++) {
             boolean forks = creator % 3 == 0 && creator > 0;
             var histories = new ArrayList<List<Event>>();

@@ -83,7 +83,7 @@ class GhostParentTest {
                         && insider.isOwn(event.ref())
                         && !event.slot().isWitness()) {
                     long floor = world.machines().getFirst().books().certified().round()
-                            - world.plan().rules().depth();
+                            - world.plan().rules().apply(world.plan().nodes()).depth();
                     haunted = withParent(new EventRef(new Slot(1, floor - 1, 0), Hash.ZERO), event, insider);
                     insider.send(0, Sketch.whole(haunted));
                 }

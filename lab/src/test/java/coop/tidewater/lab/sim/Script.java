@@ -10,6 +10,7 @@ import coop.tidewater.protocol.Genesis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Builds a small plan by hand: the real ledger, the target's sites, a light load, and only the troubles that are named. */
 final class Script {
@@ -28,7 +29,7 @@ final class Script {
 
     private final List<Membership.Motion> motions = new ArrayList<>();
     private String postBytes = "{\"median\": 120, \"p99\": 1100}";
-    private Rules rules = Rules.STANDARD;
+    private IntFunction<Rules> rules = Rules::standard;
     private Genesis.Discipline discipline = Genesis.Discipline.STANDARD;
 
     Script(int nodes) {
@@ -46,7 +47,7 @@ final class Script {
     }
 
     Script withDepth(int depth) {
-        rules = new Rules(depth, rules.coinPeriod(), rules.judges());
+        rules = size -> Rules.standard(size).withDepth(depth);
         return this;
     }
 

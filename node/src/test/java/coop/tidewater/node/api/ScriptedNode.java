@@ -187,7 +187,8 @@ final class ScriptedNode implements Host, AutoCloseable {
     /** No graph is behind this node, so it shows one round with one witness. */
     @Override
     public CompletableFuture<Glimpse> glimpse() {
-        var graph = new Hashgraph(ledger.roster().size(), Rules.STANDARD);
+        var graph = new Hashgraph(
+                ledger.roster().size(), Rules.standard(ledger.roster().size()));
         graph.add(Event.create(
                 network, 0, new Slot(0, 0, 0), List.of(), 0, Payload.EMPTY, hash -> KEY.sign(hash.bytes())));
         return CompletableFuture.completedFuture(Glimpse.of(graph, ledger.roster(), _ -> true));

@@ -5,14 +5,14 @@ import coop.tidewater.hashgraph.store.Memo;
 import java.util.function.IntFunction;
 
 /**
- * @param rules the same on every node of a network
+ * @param rules for a roster of a given size, and the same on every node of a network
  * @param pace for a roster of a given size
  */
-public record Settings(Rules rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
+public record Settings(IntFunction<Rules> rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
     public static Settings standard(
             int leastEventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
         return new Settings(
-                Rules.STANDARD,
+                Rules::standard,
                 size -> Pace.of(
                         size,
                         Math.max(leastEventMillis, Pace.usualEventMillis(size)),

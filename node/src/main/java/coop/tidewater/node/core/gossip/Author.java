@@ -231,7 +231,7 @@ final class Author {
 
     /** The self-parent, then every tip that is news since the last own event. */
     private List<EventRef> parents(@Nullable Event selfParent, int maxOthers) {
-        long oldestRound = Math.max(graph.floor(), graph.highestRound() - oldestParentRounds(context.depth()));
+        long oldestRound = Math.max(graph.floor(), graph.highestRound() - oldestParentRounds(graph.depth()));
         List<EventRef> parents = new ArrayList<>();
         for (int creator = 0; creator < roster.size(); creator++) {
             Event tip = tips.of(creator);

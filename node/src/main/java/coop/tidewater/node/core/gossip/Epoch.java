@@ -74,7 +74,9 @@ public final class Epoch implements Intake.Listener {
         this.outbox = outbox;
         Pace pace = context.settings().pace().apply(roster.size());
         graph = new Hashgraph(
-                roster.size(), context.settings().rules(), context.settings().memo());
+                roster.size(),
+                context.settings().rules().apply(roster.size()),
+                context.settings().memo());
         tips = new Tips(roster.size());
         var parts = new Parts(context, roster, pace, graph, tips, chain, outbox);
         self = roster.creatorOf(context.self());

@@ -95,7 +95,7 @@ final class Intake {
     }
 
     private long horizon() {
-        return Math.max(graph.highestRound(), graph.floor() + context.depth()) + HORIZON_ROUNDS;
+        return Math.max(graph.highestRound(), graph.floor() + graph.depth()) + HORIZON_ROUNDS;
     }
 
     void receive(int peer, Sketch sketch) {
@@ -450,10 +450,9 @@ final class Intake {
 
     /** Raises the floor, which may be all that some orphans were waiting for. */
     void certifiedThrough(long round) {
-        long floor = Math.max(0, round - context.depth());
-        orphans.holdTheGraph(Rejoining.isFarBehind(graph, round, context.depth()));
-        List<Orphan> low =
-                orphans.where(orphan -> orphan.round() <= floor + Author.oldestParentRounds(context.depth()));
+        long floor = Math.max(0, round - graph.depth());
+        orphans.holdTheGraph(Rejoining.isFarBehind(graph, round));
+        List<Orphan> low = orphans.where(orphan -> orphan.round() <= floor + Author.oldestParentRounds(graph.depth()));
         for (long dropped = graph.floor();
                 dropped < floor && dropped <= graph.highestRound() && !low.isEmpty();
                 dropped++) {
@@ -471,7 +470,7 @@ final class Intake {
                 ready.add(orphan);
             }
         }
-        pruned.headMap(Slot.pack(0, Math.max(0, floor - Author.oldestParentRounds(context.depth())), 0))
+        pruned.headMap(Slot.pack(0, Math.max(0, floor - Author.oldestParentRounds(graph.depth())), 0))
                 .clear();
         repair.closeBelow(floor, ready::add);
         admitReady();

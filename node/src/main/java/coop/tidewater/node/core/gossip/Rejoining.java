@@ -36,6 +36,8 @@ final class Rejoining {
     /** From this round on, the peers have been pushing their events to this node. */
     private long heardFromRound;
 
+    private boolean isNeeded;
+
     Rejoining(Epoch.Parts parts) {
         this.context = parts.context();
         this.graph = parts.graph();
@@ -43,21 +45,20 @@ final class Rejoining {
     }
 
     /** Whether the graph has to wait for the floor, or for many pulls, before it orders again. */
-    static boolean isFarBehind(Hashgraph graph, long certifiedRound, int depth) {
-        return graph.highestRound() < certifiedRound - depth / 2;
+    static boolean isFarBehind(Hashgraph graph, long certifiedRound) {
+        return graph.highestRound() < certifiedRound - graph.depth() / 2;
     }
 
     Rounds roundsToPull(CatchUp catchUp) {
-        boolean isNeeded =
-                catchUp.lagBlocks() <= 0 && context.nowMillis() - chain.certifiedMillis() > NEEDED_AFTER_MILLIS;
-        boolean onlyListens = isFarBehind(graph, chain.certifiedRound(), context.depth())
-                && !isNeeded
-                && chain.usualActions() >= HEAVY_BLOCK_ACTIONS;
-        if (catchUp.isCurrent() && onlyListens) {
+        isNeeded = isFarBehind(graph, chain.certifiedRound())
+                && (isNeeded || (catchUp.lagBlocks() <= 0 && context.nowMillis() - chain.certifiedMillis() > 1000));
+        boolean onlyListens =
+                isFarBehind(graph, chain.certifiedRound()) && !isNeeded && chain.usualActions() >= HEAVY_BLOCK_ACTIONS;
+        if (catchUp.isNear() && onlyListens) {
             // It has the depth of the graph to mend a hole in, so it waits until the event cannot be on its way.
             return new Rounds(heardFromRound, chain.certifiedRound());
         }
         heardFromRound = chain.certifiedRound() + Math.max(0, catchUp.lagBlocks()) + UNCERTIFIED_ROUNDS;
-        return catchUp.isCurrent() ? Rounds.ALL : Rounds.NONE;
+        return catchUp.isNear() ? Rounds.ALL : Rounds.NONE;
     }
 }

@@ -103,6 +103,16 @@ public final class CatchUp {
                 && lagBlocks() <= Peers.MAX_CURRENT_LAG_BLOCKS;
     }
 
+    /** Whether the peers still hold the events that follow this node's certified block. */
+    public boolean isNear() {
+        return isCurrent()
+                && lagBlocks()
+                        <= context.settings()
+                                .rules()
+                                .apply(chain.roster().size())
+                                .depth();
+    }
+
     /**
      * A node cannot tell whether its disk is old, so after each start it is allowed no lag until it has caught up once. Nor is
      * the word of a few peers enough, since one that is stale itself would set the line. The line only ever falls: it must not
@@ -157,7 +167,7 @@ public final class CatchUp {
 
     private void fetchIfBehind() {
         boolean isKeepingUp = context.nowMillis() - chain.selfCertifiedMillis() < PATIENCE_MILLIS
-                && isCurrent()
+                && isNear()
                 && !context.peers().haveMovedOn();
         long next = chain.nextUncertifiedHeight();
         // One peer's claim is enough to ask for the next: it may be the only honest node that holds the certificate.

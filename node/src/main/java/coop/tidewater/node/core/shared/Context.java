@@ -37,8 +37,4 @@ public record Context(
                         block.header().hash(network),
                         block.certificate().aggregate());
     }
-
-    public int depth() {
-        return settings.rules().depth();
-    }
 }
