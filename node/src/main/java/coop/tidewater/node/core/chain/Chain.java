@@ -72,7 +72,6 @@ public final class Chain {
     private Roster roster;
     private final List<Message.Share> heldShares = new ArrayList<>();
     private long heldSinceMillis;
-    private double usualActions;
     private double usualMillis = 1;
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
@@ -107,11 +106,6 @@ public final class Chain {
     public long appliedRound() {
         return certifiedRound()
                 + pending.stream().takeWhile(block -> block.applied != null).count();
-    }
-
-    /** How many actions a recent block has held. */
-    public double usualActions() {
-        return usualActions;
     }
 
     /** How long a recent block has taken. */
@@ -323,7 +317,6 @@ public final class Chain {
             return false;
         }
         context.effects().certify(proof);
-        usualActions += (proof.header().actionCount() - usualActions) / USUAL_BLOCKS;
         long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, MAX_USUAL_MILLIS);
         usualMillis += (tookMillis - usualMillis) / USUAL_BLOCKS;
         pending.removeFirst();

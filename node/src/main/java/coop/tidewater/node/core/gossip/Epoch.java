@@ -47,7 +47,6 @@ public final class Epoch implements Intake.Listener {
     private final Gate gate;
     private final Vouching vouching;
     private final Forkers forkers;
-    private final Rejoining rejoining;
     private final int self;
 
     /** Absent if this node has no seat. */
@@ -93,7 +92,6 @@ public final class Epoch implements Intake.Listener {
         gossip = new Gossip(parts, relays, this::signedRound);
         vouching = new Vouching(parts);
         forkers = new Forkers(parts);
-        rejoining = new Rejoining(parts);
         intake = new Intake(context, roster, pace, graph, tips, this);
         author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
@@ -272,7 +270,7 @@ public final class Epoch implements Intake.Listener {
         next = Math.min(
                 next,
                 outbox.tick(new Outbox.View(roster, round, chain.certifiedRound(), isAuthoring(), this::isLively)));
-        return Math.min(next, Math.min(intake.tick(rejoining.roundsToPull(catchUp)), gossip.tick()));
+        return Math.min(next, Math.min(intake.tick(catchUp.isNear()), gossip.tick()));
     }
 
     private void raiseFloor() {

@@ -451,7 +451,7 @@ final class Intake {
     /** Raises the floor, which may be all that some orphans were waiting for. */
     void certifiedThrough(long round) {
         long floor = Math.max(0, round - graph.depth());
-        orphans.holdTheGraph(Rejoining.isFarBehind(graph, round));
+        orphans.holdTheGraph(graph.highestRound() < round - graph.depth() / 2);
         List<Orphan> low = orphans.where(orphan -> orphan.round() <= floor + Author.oldestParentRounds(graph.depth()));
         for (long dropped = graph.floor();
                 dropped < floor && dropped <= graph.highestRound() && !low.isEmpty();
@@ -492,7 +492,7 @@ final class Intake {
         return tips.isForker(orphan.sketch.ref().creator()) ? FORKERS_GRACE_MILLIS : MAX_WAIT_MILLIS;
     }
 
-    long tick(Rejoining.Rounds toPull) {
+    long tick(boolean mayPull) {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
@@ -510,6 +510,6 @@ final class Intake {
         if (now >= reconsiderMillis && now - reconsideredMillis >= RECONSIDER_MILLIS) {
             reconsider();
         }
-        return repair.tick(toPull);
+        return repair.tick(mayPull);
     }
 }

@@ -30,7 +30,7 @@ final class Orphans {
         maxPeerBytes = Math.max(MIN_PEER_BYTES, ALL_PEERS_BYTES / rosterSize);
     }
 
-    /** On a node that is {@link Rejoining}, every event above the floor waits here, and a busy peer's need more room. */
+    /** On a node that follows blocks, every event above the floor waits here, and a busy peer's need more room. */
     void holdTheGraph(boolean does) {
         holdsTheGraph = does;
     }

@@ -256,7 +256,7 @@ final class Repair {
     }
 
     /** Sends the pulls that are due, and returns when the next may be. */
-    long tick(Rejoining.Rounds toPull) {
+    long tick(boolean mayPull) {
         long now = context.nowMillis();
         var pulls = new TreeMap<Integer, List<Want>>();
         while (!schedule.isEmpty() && (!schedule.peek().isOpen || schedule.peek().dueMillis <= now)) {
@@ -266,10 +266,7 @@ final class Repair {
             Gap gap = schedule.remove();
             visits.spend(gap.isOpen ? 1 : 0);
             if (gap.isOpen && isStillWanted(gap)) {
-                boolean canWait = !toPull.equals(Rejoining.Rounds.ALL)
-                        && (!toPull.contain(gap.want.round())
-                                || !orphans.at(gap.want.packedSlot()).isEmpty());
-                gap.dueMillis = now + (canWait ? ORPHAN_PATIENCE_MILLIS : visit(gap, pulls));
+                gap.dueMillis = now + (mayPull ? visit(gap, pulls) : ORPHAN_PATIENCE_MILLIS);
                 schedule.add(gap);
             } else if (gap.isOpen) {
                 remove(gap.want);

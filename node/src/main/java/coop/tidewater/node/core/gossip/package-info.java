@@ -4,7 +4,7 @@
  * <pre>
  * Own events         Gate, Author, Tips, Gossip
  * Peers' events      Intake, Orphans, Orphan, EarlySketches
- * Missing events     Repair, Relays, Rejoining
+ * Missing events     Repair, Relays
  * Their signatures   Vouching, Cases
  * Liars              Budgets, Pushes, Forkers
  * </pre>

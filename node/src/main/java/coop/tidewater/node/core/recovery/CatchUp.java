@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /**
  * Fetches certified blocks whenever peers have some that this node is not getting by itself. Each block raises the
- * graph's floor, so a node that was away just follows blocks and listens to gossip until the floor has passed the
- * events that it missed. From then on its own graph orders again, and the fetching stops by itself.
+ * graph's floor, so a node that was away follows blocks, keeps the gossip that it hears, and pulls the missed
+ * events that the floor has not passed. From then on its own graph orders again, and the fetching stops by itself.
  *
  * <p>One peer gives only a share of its uplink, which at the peak is little more than the blocks grow by. So a node
  * that is far behind asks several peers at once, each for another stretch.
@@ -103,14 +103,10 @@ public final class CatchUp {
                 && lagBlocks() <= Peers.MAX_CURRENT_LAG_BLOCKS;
     }
 
-    /** Whether the peers still hold the events that follow this node's certified block. */
+    /** Whether the peers still hold the events of every round that this node lacks. If not, only blocks can help it. */
     public boolean isNear() {
-        return isCurrent()
-                && lagBlocks()
-                        <= context.settings()
-                                .rules()
-                                .apply(chain.roster().size())
-                                .depth();
+        int depth = context.settings().rules().apply(chain.roster().size()).depth();
+        return isCurrent() && honestHeight - chain.nextHeight() < depth;
     }
 
     /**
