@@ -112,7 +112,7 @@ final class ClientMachine implements AutoCloseable {
                             .get(node)
                             .forMetrics()
                             .ifPresent(api -> meters.put(node, new Meter(http, api, clock))));
-            try {
+            try (var _ = new Precedence()) {
                 return driver.run(
                         clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
             } finally {

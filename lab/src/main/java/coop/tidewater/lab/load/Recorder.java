@@ -12,8 +12,11 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Every request goes through here, and so into the {@link History}, with whatever comes back. */
 final class Recorder {
@@ -25,12 +28,20 @@ final class Recorder {
     /** A verified answer, who gave it, and when it had been verified. */
     record Answer<T>(T value, int node, double seconds) {}
 
+    /** All that is checked of a read. Its value is dropped at once: a busy treasury's is kilobytes long, and answers may queue. */
+    record Seen(BlockHeader block, boolean isAbsent) {
+        static Seen of(Reading<?> reading) {
+            return new Seen(reading.block(), reading.value().isEmpty());
+        }
+    }
+
     private final Stage stage;
     private final Loop loop;
     private final Tally tally;
     private final History history;
     private final long[] positionSeenBy;
     private final BlockHeader[] recentBlocks = new BlockHeader[RECENT_BLOCKS];
+    private final Map<Problem.Code, String> problemNames = new EnumMap<>(Problem.Code.class);
 
     Recorder(Stage stage, Loop loop, Tally tally, History history) {
         this.stage = stage;
@@ -69,6 +80,7 @@ final class Recorder {
             Consumer<LedgerException> failed) {
         await(
                 isRepeat ? client(node).repeat(sent.action()) : client(node).submit(sent.action()),
+                Function.identity(),
                 node,
                 answer -> {
                     Receipt receipt = answer.value();
@@ -88,17 +100,18 @@ final class Recorder {
                 });
     }
 
-    <T> void read(long signer, Query<T> query, long minPosition, int node, Consumer<Answer<Reading<T>>> answered) {
+    void read(long signer, Query<?> query, long minPosition, int node, Consumer<Answer<Seen>> answered) {
         await(
                 client(node).read(query, minPosition),
+                Seen::of,
                 node,
                 answer -> {
-                    Reading<T> reading = answer.value();
-                    history.read(node, minPosition, reading.position());
-                    saw(signer, reading.position(), reading.block());
+                    BlockHeader block = answer.value().block();
+                    history.read(node, minPosition, block.position());
+                    saw(signer, block.position(), block);
                     // Clients ask only for what they know to exist, except that a space may have no post yet.
-                    if (reading.value().isEmpty() && !(query instanceof Query.OfNewestPost)) {
-                        history.wrongAnswer(node, query + " is absent at position " + reading.position());
+                    if (answer.value().isAbsent() && !(query instanceof Query.OfNewestPost)) {
+                        history.wrongAnswer(node, query + " is absent at position " + block.position());
                     }
                     answered.accept(answer);
                 },
@@ -110,23 +123,26 @@ final class Recorder {
                 });
     }
 
-    private <T> void await(
-            CompletableFuture<T> request, int node, Consumer<Answer<T>> answered, Consumer<LedgerException> failed) {
+    private <R, T> void await(
+            CompletableFuture<R> request,
+            Function<? super R, T> kept,
+            int node,
+            Consumer<Answer<T>> answered,
+            Consumer<LedgerException> failed) {
         var _ = request.handle((value, failure) -> {
             double seconds = loop.seconds();
-            loop.execute(() -> {
-                if (failure == null) {
-                    answered.accept(new Answer<>(value, node, seconds));
-                } else {
-                    failed.accept(note((LedgerException) failure, node));
-                }
-            });
+            if (failure == null) {
+                var answer = new Answer<>(kept.apply(value), node, seconds);
+                loop.execute(() -> answered.accept(answer));
+            } else {
+                loop.execute(() -> failed.accept(note((LedgerException) failure, node)));
+            }
             return null;
         });
     }
 
     private LedgerException note(LedgerException failure, int node) {
-        tally.count("problem: " + failure.code().slug());
+        tally.count(problemNames.computeIfAbsent(failure.code(), code -> "problem: " + code.slug()));
         if (failure.code() == Problem.Code.FORGED
                 && !(failure instanceof StaleAnswerException)
                 && stage.faults().isHonest(node)) {

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.workload;
 
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -21,7 +22,15 @@ public final class Shuffles {
 
     /** A few distinct numbers below {@code size}: {@code count} of them, or all that there are. */
     public static int[] distinct(int count, int size, RandomGenerator random) {
-        return random.ints(0, size).distinct().limit(Math.min(count, size)).toArray();
+        int[] drawn = new int[Math.min(count, size)];
+        var taken = new BitSet(size);
+        for (int found = 0; found < drawn.length; found++) {
+            do {
+                drawn[found] = random.nextInt(size);
+            } while (taken.get(drawn[found]));
+            taken.set(drawn[found]);
+        }
+        return drawn;
     }
 
     /** A number below {@code size} other than {@code excluded}, unless there is no other. */

@@ -47,6 +47,12 @@ public final class Uplink {
     /** A receipt with its path, and the read that goes with it. */
     private static final int CLIENT_BYTES_PER_ITEM = 800;
 
+    /**
+     * Clients count for no more. A node with so many is one of few, and has the clients of a peer that is down. If each of the few
+     * gave that peer only the least share, it would hardly gain on the blocks, and they would not be relieved.
+     */
+    private static final double MAX_CLIENT_SHARE = 0.3;
+
     private static final double MIN_CATCH_UP_SHARE = 0.1;
 
     private static final int PARCELS_PER_EVENT = 4;
@@ -140,7 +146,8 @@ public final class Uplink {
     public double spareBytesPerSecond() {
         long now = context.nowMillis();
         double usedShare = ownBytes.perSecond(now) / bytesPerPeerPerSecond()
-                + (handedOnBytes.perSecond(now) + clientBytes.perSecond(now)) / linkBytesPerSecond;
+                + handedOnBytes.perSecond(now) / linkBytesPerSecond
+                + Math.min(MAX_CLIENT_SHARE, clientBytes.perSecond(now) / linkBytesPerSecond);
         return Math.max(MIN_CATCH_UP_SHARE, SHARE_WITH_CATCH_UP - usedShare)
                 * Math.max(health, MIN_CATCH_UP_SHARE)
                 * linkBytesPerSecond;
