@@ -129,6 +129,9 @@ final class Crowd {
         if (!stage.faults().isUnderFault(cue.node(), cue.due().seconds())) {
             tally.healthyEntry().add(wait);
         }
+        if (stage.faults().isSpared(cue.node())) {
+            tally.sparedEntry().add(wait);
+        }
         for (int phase = cue.due().phase(); phase < phaseEndSeconds.length; phase++) {
             if (receiptSeconds < phaseEndSeconds[phase]) {
                 tally.receiptsByPhase()[phase]++;

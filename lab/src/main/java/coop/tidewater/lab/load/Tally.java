@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param byPhase the waits of the mix's actions, by the phase in which they were due
  * @param receiptsByPhase how many of their receipts arrived during each phase
+ * @param sparedEntry of the actions first sent to a node that no fault ever hits: a healthy one may still be catching up
  * @param lateness how long after its due time the generator itself sent each request
  * @param counts hostile items sent, retries, and each kind of problem that came back
  */
@@ -19,6 +20,7 @@ public record Tally(
         long[] receiptsByPhase,
         List<Waits> byCoop,
         Waits healthyEntry,
+        Waits sparedEntry,
         Waits reads,
         Waits lateness,
         Map<String, Long> counts) {
@@ -29,6 +31,7 @@ public record Tally(
                 several(phases),
                 new long[phases],
                 several(workload.coops()),
+                new Waits(),
                 new Waits(),
                 new Waits(),
                 new Waits(),
@@ -50,6 +53,7 @@ public record Tally(
             byCoop.get(coop).add(other.byCoop.get(coop));
         }
         healthyEntry.add(other.healthyEntry);
+        sparedEntry.add(other.sparedEntry);
         reads.add(other.reads);
         lateness.add(other.lateness);
         other.counts.forEach((what, count) -> counts.merge(what, count, Long::sum));

@@ -18,6 +18,7 @@ public record Report(
         Percentiles waitMs,
         List<Phase> phases,
         Percentiles healthyEntryWaitMs,
+        Percentiles sparedEntryWaitMs,
         @JsonProperty("worst_coop_p99_ms") double worstCoopP99Ms,
         Percentiles readMs,
         long reads,

@@ -51,6 +51,7 @@ public final class Reporter {
                         .mapToObj(this::phase)
                         .toList(),
                 Percentiles.of(tally.healthyEntry()),
+                Percentiles.of(tally.sparedEntry()),
                 tally.byCoop().stream()
                         .mapToDouble(coop -> coop.millisAt(99))
                         .max()

@@ -38,6 +38,7 @@ public final class Summary {
         }
         row("all actions", "%s; worst co-op's p99 %.0f ms", text(report.waitMs()), report.worstCoopP99Ms());
         row("healthy entry", "%s", text(report.healthyEntryWaitMs()));
+        row("spared entry", "%s", text(report.sparedEntryWaitMs()));
         row("reads", "%,d, of which %,d given up; %s", report.reads(), report.readsGivenUp(), text(report.readMs()));
         for (Report.Batch batch : report.batches()) {
             row("batch", "%,d of %,d paid in %.1f s", batch.paid(), batch.payees(), batch.seconds());

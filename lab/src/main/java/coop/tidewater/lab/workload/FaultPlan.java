@@ -52,6 +52,16 @@ public record FaultPlan(List<Strike> strikes) {
         return false;
     }
 
+    /** Whether no fault of the run hits it. */
+    public boolean isSpared(int node) {
+        for (Strike strike : strikes) {
+            if (strike.nodes().contains(node)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public boolean isHonest(int node) {
         return strikes.stream()
                 .noneMatch(strike -> strike.fault().lies() && strike.nodes().contains(node));
