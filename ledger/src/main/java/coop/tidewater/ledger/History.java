@@ -48,7 +48,7 @@ final class History {
         BlockHeader header = block.header();
         batch.add(Run.of(Table.BLOCK_HEADERS, header.height(), block::encode));
         batch.add(Run.of(Table.BLOCK_BODIES, header.height(), link.body()));
-        ReceiptPages.save(header.height(), link.outcomes(), batch);
+        ReceiptPages.save(header.height(), link.outcomes(), link.body().length, batch);
         if (header.endsEpoch()) {
             batch.add(Run.of(
                     Table.EPOCH_CHANGES,
@@ -79,8 +79,13 @@ final class History {
 
     Optional<Block> block(long height, Toll toll) {
         return certifiedHeader(height).flatMap(certified -> {
-            toll.pay(certified.header().actionCount());
-            return disk.get(Table.BLOCK_BODIES, height).map(body -> new Block(certified, body));
+            int actionCount = certified.header().actionCount();
+            toll.pay(actionCount);
+            return disk.get(Table.BLOCK_BODIES, height).map(body -> {
+                toll.pay(
+                        Math.max(0, Toll.actionsIn(body.length) - actionCount)); // The header does not tell the length.
+                return new Block(certified, body);
+            });
         });
     }
 
@@ -134,9 +139,10 @@ final class History {
         if (block.isEmpty() || position == block.get().position()) {
             return block.map(BlockHeader::stateRoot);
         }
-        toll.pay(block.get().actionCount()); // Even from memory, the fold is a hash for each action.
+        // Even from memory, the fold is a hash for each action.
+        cached(height).ifPresent(receipts -> toll.pay(receipts.size()));
         return header(height - 1)
-                .flatMap(previous -> receipts(height, Toll.FREE).map(receipts -> {
+                .flatMap(previous -> receipts(height, toll).map(receipts -> {
                     Hash hash = previous.stateRoot();
                     for (int i = 0; i < position - previous.position(); i++) {
                         hash = Merkle.nodeHash(hash, receipts.leaf(i));

@@ -44,8 +44,8 @@ final class ReceiptPages {
         this.actions = Math.toIntExact(block.header().actionCount());
     }
 
-    static void save(long height, Outcomes outcomes, Batch batch) {
-        if (outcomes.size() <= PAGE_ACTIONS) {
+    static void save(long height, Outcomes outcomes, int bodyBytes, Batch batch) {
+        if (outcomes.size() == 0 || Math.max(outcomes.size(), Toll.actionsIn(bodyBytes)) <= PAGE_ACTIONS) {
             return;
         }
         List<Hash> roots = outcomes.subtreeRoots(PAGE_LEVEL);
@@ -75,32 +75,32 @@ final class ReceiptPages {
                 .map(guide -> new ReceiptPages(disk, block, guide));
     }
 
+    /** No page is read twice, however many ids were picked to share their two bytes. */
     Optional<Receipt> find(Hash actionId) {
         var marks = ByteBuffer.wrap(guide).asShortBuffer();
-        Optional<Receipt> found = Optional.empty();
-        for (int index = 0; index < actions && found.isEmpty(); index++) {
-            if (marks.get(index) == markOf(actionId)) {
-                found = receiptAt(index, actionId);
-            }
-        }
-        return found;
+        return IntStream.range(0, actions)
+                .filter(index -> marks.get(index) == markOf(actionId))
+                .map(index -> index / PAGE_ACTIONS)
+                .distinct()
+                .mapToObj(page -> findIn(page, actionId))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
-    /** Empty if another action is there, whose id only shares the two bytes. */
-    private Optional<Receipt> receiptAt(int index, Hash actionId) {
-        int page = index / PAGE_ACTIONS;
-        return disk.get(Table.RECEIPT_PAGES, keyOf(block.header().height(), page))
+    private Optional<Receipt> findIn(int page, Hash actionId) {
+        List<Leaf> leaves = disk.get(Table.RECEIPT_PAGES, keyOf(block.header().height(), page))
                 .map(Leaf::decodeAll)
-                .filter(leaves -> leaves.get(index % PAGE_ACTIONS).id().equals(actionId))
-                .map(leaves -> {
-                    MerkleTree below =
-                            MerkleTree.of(leaves.stream().map(Leaf::hash).toList());
-                    var path = new ArrayList<>(below.path(index % PAGE_ACTIONS));
-                    path.addAll(MerkleTree.of(pageRoots()).path(page));
-                    Outcome outcome = leaves.get(index % PAGE_ACTIONS).outcome();
-                    long position = block.header().firstPosition() + index;
-                    return new Receipt(new Inclusion(actionId, position, outcome, path), block);
-                });
+                .orElse(List.of());
+        int place = leaves.stream().map(Leaf::id).toList().indexOf(actionId);
+        if (place < 0) {
+            return Optional.empty();
+        }
+        var path = new ArrayList<>(
+                MerkleTree.of(leaves.stream().map(Leaf::hash).toList()).path(place));
+        path.addAll(MerkleTree.of(pageRoots()).path(page));
+        long position = block.header().firstPosition() + (long) page * PAGE_ACTIONS + place;
+        return Optional.of(
+                new Receipt(new Inclusion(actionId, position, leaves.get(place).outcome(), path), block));
     }
 
     private List<Hash> pageRoots() {
@@ -113,7 +113,7 @@ final class ReceiptPages {
     }
 
     /** Not of the bytes that the {@link ReceiptIndex} has matched already. */
-    private static short markOf(Hash id) {
+    static short markOf(Hash id) {
         return (short) id.third();
     }
 

@@ -298,12 +298,13 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void certify(CertifiedHeader certified) {
+        // Of the block's own roster: the replica may be in the next epoch before the applier gets to it.
+        int depth = world.plan().rules().apply(roster.size()).depth();
         onApplier(costs.certifyMicros(roster.supermajority()), () -> {
             books.certify(certified);
             world.referee().certified(certified.header().height(), books);
             desk.review();
             BlockHeader durable = books.durable();
-            int depth = world.plan().rules().apply(roster.size()).depth();
             machine.logbook().trim(durable.nextEpoch(), durable.nextRound() - 1 - depth);
         });
     }

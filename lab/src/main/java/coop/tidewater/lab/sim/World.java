@@ -126,11 +126,11 @@ final class World {
         return groups;
     }
 
-    /** The highest round that anyone has signed an event of. */
     boolean isSigning(Machine machine) {
         return machine.conduct().highestRound() >= highestRound() - 1;
     }
 
+    /** The highest round that anyone has signed an event of. */
     long highestRound() {
         return machines.stream()
                 .mapToLong(machine -> machine.conduct().highestRound())

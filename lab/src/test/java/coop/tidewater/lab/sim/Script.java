@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /** Builds a small plan by hand: the real ledger, the target's sites, a light load, and only the troubles that are named. */
 final class Script {
@@ -47,7 +48,11 @@ final class Script {
     }
 
     Script withDepth(int depth) {
-        rules = size -> Rules.standard(size).withDepth(depth);
+        return withDepthBySeats(_ -> depth);
+    }
+
+    Script withDepthBySeats(IntUnaryOperator depth) {
+        rules = size -> Rules.standard(size).withDepth(depth.applyAsInt(size));
         return this;
     }
 
