@@ -36,4 +36,4 @@ about 9 s, before it orders. Until then it counts among the faulty, so more than
 
 **To try next.** Let a certified block commit to each creator's newest ordered event. A node could then resume from that block and the last
 three rounds, as the starting design suggested, instead of holding the elections again ([001](001-resume-from-a-round-number.md)). Forks make that
-frontier more than one event for each creator, which is why it was not built in passing.
+frontier more than one event for each creator, which is why it was not built in passing. [148](148-eight-rounds-deep.md) found a smaller change.

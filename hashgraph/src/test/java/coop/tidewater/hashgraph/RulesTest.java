@@ -1,0 +1,16 @@
+package coop.tidewater.hashgraph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RulesTest {
+    /** Builds that differ here would order differently, so a change needs a new version of the peer protocol. */
+    @Test
+    void theStandardDepthFallsAsTheRosterGrows() {
+        assertThat(IntStream.of(1, 16, 17, 31, 42, 43, 300, 1000)
+                        .map(seats -> Rules.standard(seats).depth()))
+                .containsExactly(24, 24, 22, 12, 9, 8, 8, 8);
+    }
+}
