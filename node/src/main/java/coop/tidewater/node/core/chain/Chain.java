@@ -25,6 +25,9 @@ public final class Chain {
     /** Shares are taken this far beyond the newest certified block. */
     private static final int MAX_BLOCKS_AHEAD = 256;
 
+    /** Behind a disk that hangs, older ones are given up: whoever needed them has fetched the certificate. */
+    private static final int MAX_OWED_SHARES = 16;
+
     private static final int USUAL_BLOCKS = 8;
     private static final int MAX_USUAL_MILLIS = 1_000;
 
@@ -59,6 +62,9 @@ public final class Chain {
 
     private record Applied(BlockHeader header, Hash hash, Roster nextRoster) {}
 
+    /** A block that was certified before this node's disk let it sign. */
+    private record Owed(Applied block, long syncMark) {}
+
     private final Context context;
     private final Shares shares;
 
@@ -67,6 +73,8 @@ public final class Chain {
 
     /** Ordered rounds that the ledger cannot be given yet, because of a snapshot. The graph puts none out twice. */
     private final Deque<OrderedRound> deferred = new ArrayDeque<>();
+
+    private final Deque<Owed> owed = new ArrayDeque<>();
 
     private BlockHeader certified;
     private Roster roster;
@@ -257,6 +265,7 @@ public final class Chain {
 
     public void tick() {
         applyDeferred();
+        signOwed();
         signApplied();
         if (!heldShares.isEmpty()
                 && context.nowMillis() - heldSinceMillis
@@ -283,13 +292,27 @@ public final class Chain {
                 return;
             }
             if (block.ownShare == null && block.certified == null && isSeated()) {
-                block.ownShare = context.notary().signBlock(applied.hash());
-                var share = new Message.Share(applied.header().height(), certified.height(), block.ownShare);
-                shares.add(share.height(), context.self(), share.signature());
-                heldSinceMillis = heldShares.isEmpty() ? context.nowMillis() : heldSinceMillis;
-                heldShares.add(share);
+                block.ownShare = share(applied);
+                shares.add(applied.header().height(), context.self(), block.ownShare);
             }
         }
+    }
+
+    /** Liars' shares may have given this node its certificate. A peer that they keep theirs from needs every honest one. */
+    private void signOwed() {
+        while (!owed.isEmpty() && context.durability().covers(owed.getFirst().syncMark())) {
+            share(owed.removeFirst().block());
+        }
+        while (owed.size() > MAX_OWED_SHARES) {
+            owed.removeFirst();
+        }
+    }
+
+    private BlsSignature share(Applied block) {
+        BlsSignature signature = context.notary().signBlock(block.hash());
+        heldSinceMillis = heldShares.isEmpty() ? context.nowMillis() : heldSinceMillis;
+        heldShares.add(new Message.Share(block.header().height(), certified.height(), signature));
+        return signature;
     }
 
     public boolean isSeated() {
@@ -311,6 +334,9 @@ public final class Chain {
             }
             proof = new CertifiedHeader(applied.header(), certificate.get());
             selfCertifiedMillis = context.nowMillis();
+            if (oldest.ownShare == null && isSeated()) {
+                owed.addLast(new Owed(applied, oldest.syncMark));
+            }
         } else if (!proof.header().equals(applied.header())) {
             hasDiverged = true;
             context.effects().diverged(applied.header(), proof);
