@@ -1,7 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Toll;
-import coop.tidewater.node.core.shared.Allowance;
+import coop.tidewater.node.core.edge.Allowance;
 import java.util.function.LongSupplier;
 
 /**

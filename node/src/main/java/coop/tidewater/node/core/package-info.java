@@ -4,7 +4,7 @@
  *
  * <pre>
  * message/    what nodes say to each other
- * edge/       what a replica is given, asks of the world, and reports
+ * edge/       what a replica is given, asks of the world, and reports; and a token bucket
  * shared/     what all its parts know: the peers, and what is on disk
  * outbox/     clients' actions, until they are settled
  * chain/      rounds: ordered, then applied, then certified

@@ -1,8 +1,8 @@
 package coop.tidewater.node.core.gossip;
 
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.shared.Allowance;
 import coop.tidewater.node.core.shared.Context;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;

@@ -1,9 +1,9 @@
 package coop.tidewater.node.core.gossip;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.shared.Allowance;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package coop.tidewater.node.core.gossip;
 
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.node.core.edge.Tally.Mark;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Want;
-import coop.tidewater.node.core.shared.Allowance;
 import coop.tidewater.node.core.shared.Context;
 import coop.tidewater.node.core.shared.Peer;
 import coop.tidewater.protocol.event.EventRef;

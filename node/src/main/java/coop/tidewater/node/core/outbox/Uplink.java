@@ -1,7 +1,7 @@
 package coop.tidewater.node.core.outbox;
 
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.edge.Pace;
-import coop.tidewater.node.core.shared.Allowance;
 import coop.tidewater.node.core.shared.Context;
 import coop.tidewater.node.core.shared.Rate;
 import coop.tidewater.protocol.event.Item;

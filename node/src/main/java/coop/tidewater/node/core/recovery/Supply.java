@@ -1,8 +1,8 @@
 package coop.tidewater.node.core.recovery;
 
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.outbox.Uplink;
-import coop.tidewater.node.core.shared.Allowance;
 import coop.tidewater.node.core.shared.Context;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package coop.tidewater.node.core.shared;
 
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.OptionalLong;

@@ -1,4 +1,4 @@
-package coop.tidewater.node.core.shared;
+package coop.tidewater.node.core.edge;
 
 /** A token bucket that may be overdrawn once, so that nothing is too large ever to pass. */
 public final class Allowance {
