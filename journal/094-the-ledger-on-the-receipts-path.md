@@ -41,4 +41,4 @@ connection. So proofs are no bottleneck, and nothing was changed; the API's time
 
 **What remains.** The receipt of an *old* action is rebuilt from its whole block, and a replay asks for one without
 passing a signature check. A node of 300 gets less than one a second. The played nodes' one ledger got all 200, and is now
-spared them. A client that sends many could keep a node's intake busy.
+spared them. A client that sends many could keep a node's intake busy. At four nodes they did: [210](210-an-old-receipt-costs-one-page.md).
