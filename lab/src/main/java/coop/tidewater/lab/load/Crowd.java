@@ -97,7 +97,7 @@ final class Crowd {
         if (random.nextDouble() < traffic.hostile().replay()) {
             receipted.draw().ifPresent(old -> {
                 int node = random.nextInt(stage.nodes());
-                // A replay ends where it arrives, but has its receipt looked up. One played ledger cannot do that for 299.
+                // A replay ends where it arrives, but is looked up on disk. One played ledger cannot do that for 299.
                 if (!stage.connections().isPlayed(node)) {
                     tally.count("hostile: replay");
                     recorder.submit(old, node);
