@@ -43,7 +43,8 @@ At 300 nodes and full length, `crashes` now has p99 3,747 ms, and 46 of the 60 p
 processor time for the graph. **It was not run again on 300 real nodes.**
 
 **Real processes** could only be four, with the depth forced to 8 and `event-millis=170`. p99 fell from 18.4, 37.7 and 21.6 s to 14.0, 16.3 and 11.3. That is better, and
-still a stall: the paused node took 16 to 24 s to serve. It has three donors, whose links are nearly full, which is the likely cause; that was not isolated.
+still a stall: the paused node took 16 to 24 s to serve. It has three donors, whose links are nearly full, which is the likely cause.
+Donors have since been made to give more in so small a network, and this was not run again.
 
 **Wrong guess:** that a node should get no gossip until its blocks are nearly in, to spare its link. Listening then starts late, and takes the depth, three uncertified
 rounds and the two by which a follower trails.
