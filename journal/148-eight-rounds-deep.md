@@ -39,7 +39,7 @@ and 8 from 43. The price is that an event which is three seconds late goes stale
 The last three rows had a shorter peak than the first three. In `third-back` at 64 nodes their p99 were 3,663, 3,637 and 3,719. They hardly differ, so the simplest
 won, and the class `Rejoining` is gone: with eight rounds to make up, pulling them costs no more than following them as blocks. The third and fifth rows were not committed.
 
-At 300 nodes and full length, `crashes` now has p99 3,747 ms, and 46 of the 60 paused nodes sign within 8 s of waking, and all within 9. That is little slack, and the simulator charges no
+At 300 nodes and full length, `crashes` has p99 3,747 ms at `8c1013e`, and 46 of the 60 paused nodes sign within 8 s of waking, and all within 9. That is little slack, and the simulator charges no
 processor time for the graph. **It was not run again on 300 real nodes.**
 
 **Real processes** could only be four, with the depth forced to 8 and `event-millis=170`. p99 fell from 18.4, 37.7 and 21.6 s to 14.0, 16.3 and 11.3. That is better, and
