@@ -7,7 +7,7 @@ The run needed 14 cores at the best of times, and then more than there were. Pro
 | Found | Done |
 |---|---|
 | Its loop spent 29% of its time in a heap of timers | Timers share ticks of 0.1 ms. The loop fell from 0.83 to 0.65 core. |
-| The loop ran for 0.75 of each second, and queued behind other threads for the rest | It goes first, where the system allows that (`Precedence`). **That did not help by itself**: the next run collapsed sooner, on a slower machine. |
+| The loop ran for 0.75 of each second, and queued behind other threads for the rest | It goes first, where the system allows that (`Niceness.goAhead`). **That did not help by itself**: the next run collapsed sooner, on a slower machine. |
 | When it was behind, 6.5 GB of its heap were arrays of longs, which we take for busy treasuries' used numbers in queued answers | A read's value is dropped once it is verified. |
 | ZGC, without huge pages, made all of it slower | G1 with huge pages and compact headers, for `--wan` runs of real nodes. |
 

@@ -20,6 +20,7 @@ import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.report.Usage;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.node.Niceness;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
@@ -112,7 +113,9 @@ final class ClientMachine implements AutoCloseable {
                             .get(node)
                             .forMetrics()
                             .ifPresent(api -> meters.put(node, new Meter(http, api, clock))));
-            try (var _ = new Precedence()) {
+            // A loop that queues behind the nodes' threads sends late and in bursts, which no crowd of members would
+            // do.
+            try (var _ = Niceness.goAhead()) {
                 return driver.run(
                         clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
             } finally {
