@@ -7,6 +7,9 @@ package coop.tidewater.hashgraph;
  * @param coinPeriod every voting round whose distance from the candidate is a multiple of this is a coin round
  */
 public record Rules(int depth, int coinPeriod, Judges judges) {
+    /** Goes up whenever the same graph could be ordered differently. */
+    public static final int VERSION = 2;
+
     public static final int MAX_STANDARD_DEPTH = 24;
 
     private static final int MIN_STANDARD_DEPTH = 8;

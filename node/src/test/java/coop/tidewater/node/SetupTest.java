@@ -84,6 +84,14 @@ class SetupTest {
     }
 
     @Test
+    void aFolderWrittenUnderOtherRules() throws IOException {
+        Files.writeString(node.data().resolve("rules"), "1\n");
+        assertRefused("other ordering rules");
+        Files.delete(node.data().resolve("rules"));
+        assertRefused("other ordering rules");
+    }
+
+    @Test
     void aFolderOfAnotherNetwork() {
         assertThatThrownBy(() -> DataFolder.open(node.data(), Hash.ZERO, 0))
                 .hasMessageContaining("belongs to node 0 of network " + network.genesis.hash());

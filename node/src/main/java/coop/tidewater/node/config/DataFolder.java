@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.Closeable;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 public final class DataFolder implements Closeable {
     private static final String LOCK = "lock";
     private static final String OWNER = "owner";
+    private static final String RULES = "rules";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
@@ -89,12 +91,19 @@ public final class DataFolder implements Closeable {
 
     private void claim(String owner) throws IOException {
         if (!has(OWNER)) {
+            write(RULES, Rules.VERSION + "\n");
             write(OWNER, owner + "\n");
             FolderDisk.syncFolder(folder.resolve(".."));
         }
-        String found = Files.readString(folder.resolve(OWNER)).strip();
+        String found = read(OWNER);
         if (!found.equals(owner)) {
             throw new SetupException("the data folder " + folder + " belongs to " + found + ", not to " + owner);
+        }
+        // A restart derives the newest blocks again, and under other rules they could differ from those that were
+        // signed.
+        if (!has(RULES) || !read(RULES).equals(String.valueOf(Rules.VERSION))) {
+            throw new SetupException("the data folder " + folder
+                    + " was written under other ordering rules: run the release that wrote it");
         }
     }
 
@@ -178,6 +187,10 @@ public final class DataFolder implements Closeable {
 
     private boolean has(String name) {
         return Files.exists(folder.resolve(name));
+    }
+
+    private String read(String name) throws IOException {
+        return Files.readString(folder.resolve(name)).strip();
     }
 
     private void write(String name, String text) throws IOException {
