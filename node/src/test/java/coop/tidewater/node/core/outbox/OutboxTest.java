@@ -58,6 +58,15 @@ class OutboxTest {
         assertThat(carried).containsExactly(1, 0, 1);
     }
 
+    @Test
+    void clientsTakeFromWhatIsLeftForAReturningPeerButNeverMostOfIt() {
+        Uplink uplink = newOutbox().uplink();
+        double idle = uplink.spareBytesPerSecond();
+        IntStream.range(0, 1_000_000).forEach(_ -> uplink.answeredClient());
+
+        assertThat(uplink.spareBytesPerSecond()).isStrictlyBetween(idle / 2, idle);
+    }
+
     private static long refusedOfAThousand(Manner manner, long unappliedMillis) {
         Outbox outbox = newOutbox();
         return IntStream.range(0, 1_000)
