@@ -69,7 +69,7 @@ final class Ghostwriter {
         beatMillis = now
                 + Math.max(
                         MIN_BEAT_MILLIS,
-                        insider.settings().pace().apply(insider.roster().size()).eventMillis());
+                        insider.settings().paceOf(insider.roster()).eventMillis());
         for (int left = waiting.size(); left > 0; left--) {
             learn(waiting.remove());
         }
@@ -98,7 +98,9 @@ final class Ghostwriter {
             return Optional.empty();
         }
         var byCreator = new TreeMap<Integer, EventRef>();
-        others.stream().filter(this::holds).forEach(other -> byCreator.put(other.creator(), other.ref()));
+        others.stream()
+                .filter(other -> holds(other) || other.round() < graph.floor())
+                .forEach(other -> byCreator.put(other.creator(), other.ref()));
         var parents = new ArrayList<>(byCreator.values());
         if (selfParent != null) {
             parents.addFirst(selfParent.ref());

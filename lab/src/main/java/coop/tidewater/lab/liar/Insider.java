@@ -39,7 +39,7 @@ public interface Insider {
     void smuggle(List<Item> items);
 
     default Rules rules() {
-        return settings().rules().apply(roster().size());
+        return settings().rulesOf(roster());
     }
 
     default boolean isOwn(EventRef event) {

@@ -63,7 +63,8 @@ final class NodeProcess implements Effects, Port.Listener {
         this.notary = new WatchedNotary(new CheapNotary(machine.seat()));
         Books.Head head = books.open();
         roster = head.nextRoster();
-        toLinks = machine.port()::send;
+        Middleman.Channel sender = machine.port()::send;
+        toLinks = (peer, message) -> machine.courier().outgoing(peer, message, sender);
         scribe = new Scribe(machine, costs, this::later, this::synced);
         var start = new Start(
                 world.genesis().hash(),

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.liar.Antiquarian;
 import coop.tidewater.lab.liar.Flooder;
 import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.liar.Tricks;
@@ -97,7 +98,10 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
             case 16 -> new Trouble.Lie(gang, "false vouches", Tricks::vouchFalsely);
             case 17 -> new Trouble.Lie(gang, "swallowed parcels", Tricks::swallowParcels);
             case 18 -> new Trouble.Lie(gang, "withheld receipts", _ -> Tricks.withholdReceipts());
-            default -> new Trouble.Lie(gang, "hoarding", insider -> new Hoarder(insider, burst, beats));
+            default ->
+                toAll
+                        ? new Trouble.Lie(gang, "naming a relic", Antiquarian::new)
+                        : new Trouble.Lie(gang, "hoarding", insider -> new Hoarder(insider, burst, beats));
         };
     }
 }

@@ -101,7 +101,7 @@ public final class Replica {
         }
         catchUp = new CatchUp(context, chain);
         leap = new Leap(context, chain);
-        long linkBytesPerSecond = settings.pace().apply(start.roster().size()).uplinkBytesPerSecond();
+        long linkBytesPerSecond = settings.paceOf(start.roster()).uplinkBytesPerSecond();
         pieces = new Pieces(context, linkBytesPerSecond);
         outbox = new Outbox(context);
         supply = new Supply(context, outbox.uplink());

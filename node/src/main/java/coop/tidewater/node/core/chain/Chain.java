@@ -269,7 +269,7 @@ public final class Chain {
         signApplied();
         if (!heldShares.isEmpty()
                 && context.nowMillis() - heldSinceMillis
-                        >= context.settings().pace().apply(roster.size()).shareDelayMillis(roster.size())) {
+                        >= context.settings().paceOf(roster).shareDelayMillis(roster.size())) {
             sendShares();
         }
         if (backlogMillis() > PARDON_MILLIS && context.nowMillis() - pardonedMillis > PARDON_MILLIS) {

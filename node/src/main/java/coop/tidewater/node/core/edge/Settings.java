@@ -2,6 +2,7 @@ package coop.tidewater.node.core.edge;
 
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.protocol.roster.Roster;
 import java.util.function.IntFunction;
 
 /**
@@ -20,5 +21,13 @@ public record Settings(IntFunction<Rules> rules, IntFunction<Pace> pace, Memo me
                         sharesChecking),
                 Memo.NONE,
                 replayLimit);
+    }
+
+    public Rules rulesOf(Roster roster) {
+        return rules.apply(roster.size());
+    }
+
+    public Pace paceOf(Roster roster) {
+        return pace.apply(roster.size());
     }
 }

@@ -71,10 +71,10 @@ public final class Epoch implements Intake.Listener {
         this.roster = roster;
         this.chain = chain;
         this.outbox = outbox;
-        Pace pace = context.settings().pace().apply(roster.size());
+        Pace pace = context.settings().paceOf(roster);
         graph = new Hashgraph(
                 roster.size(),
-                context.settings().rules().apply(roster.size()),
+                context.settings().rulesOf(roster),
                 context.settings().memo());
         tips = new Tips(roster.size());
         var parts = new Parts(context, roster, pace, graph, tips, chain, outbox);

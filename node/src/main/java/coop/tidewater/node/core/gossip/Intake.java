@@ -300,7 +300,7 @@ final class Intake {
         if (orphan.gaps > 0) {
             // It will probably not match. Finding that out only once its parents are in would take a round trip for
             // each layer.
-            if (whole == null && context.nowMillis() < dividedUntilMillis && namesAForker(sketch)) {
+            if (whole == null && (namesARelic(sketch) || (isDivided() && namesAForker(sketch)))) {
                 await(Want.exactly(sketch.ref()), orphan);
             }
             return null;
@@ -331,6 +331,23 @@ final class Intake {
         }
     }
 
+    private boolean isDivided() {
+        return context.nowMillis() < dividedUntilMillis;
+    }
+
+    /** A parent older than an honest author names. Some nodes have dropped it, and must pull the event whole to learn its hash. */
+    private boolean namesARelic(Sketch sketch) {
+        long oldestRound = sketch.ref().round() - 1 - Author.oldestParentRounds(graph.depth());
+        for (int parent = 0; parent < sketch.parentCount(); parent++) {
+            long slot = sketch.parentSlot(parent);
+            if (Slot.roundOf(slot) < oldestRound
+                    && Slot.creatorOf(slot) != sketch.ref().creator()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean namesAForker(Sketch sketch) {
         return tips.hasForkers()
                 && !tips.isForker(sketch.ref().creator())
@@ -354,7 +371,7 @@ final class Intake {
         if (isBare && orphan.awaited.contains(Want.exactly(orphan.sketch.ref()))) {
             return false;
         }
-        return (isBare && context.nowMillis() < dividedUntilMillis && namesAForker(orphan.sketch))
+        return (isBare && isDivided() && namesAForker(orphan.sketch))
                 || orphan.awaited.stream()
                         .anyMatch(want ->
                                 (isBare || !want.isExact()) && tips.isForker(Slot.creatorOf(want.packedSlot())));
@@ -388,9 +405,8 @@ final class Intake {
     }
 
     private boolean isProbablyOnItsWay(long forkersSlot) {
-        long now = context.nowMillis();
-        return now >= dividedUntilMillis
-                && now - tips.caughtMillis(Slot.creatorOf(forkersSlot)) < FORKERS_GRACE_MILLIS / 2;
+        return !isDivided()
+                && context.nowMillis() - tips.caughtMillis(Slot.creatorOf(forkersSlot)) < FORKERS_GRACE_MILLIS / 2;
     }
 
     private boolean await(Want want, Orphan orphan) {
@@ -429,6 +445,9 @@ final class Intake {
                 orphans.remove(orphan);
                 if (orphan.isOutOfTurn || wasOvertaken(orphan)) {
                     budgets.troubledBy(event.creator());
+                }
+                if (namesARelic(orphan.sketch)) {
+                    tips.shun(event.creator(), context.nowMillis(), Tips.MAX_SHUN_MILLIS);
                 }
                 tips.admitted(event, context.nowMillis());
                 listener.admitted(event, orphan.bringer == Orphan.FROM_LOG);

@@ -105,7 +105,7 @@ public final class CatchUp {
 
     /** Whether the peers still hold the events of every round that this node lacks. If not, only blocks can help it. */
     public boolean isNear() {
-        int depth = context.settings().rules().apply(chain.roster().size()).depth();
+        int depth = context.settings().rulesOf(chain.roster()).depth();
         return isCurrent() && honestHeight - chain.nextHeight() < depth;
     }
 

@@ -1,0 +1,100 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Antiquarian;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Want;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each of a liar's events names a parent that everyone has dropped, so each must be pulled whole. A round trip takes longer than an event. */
+class RelicTest {
+    private static final int OBSERVER = 0;
+    private static final int LIAR = 6;
+    private static final int DEPTH = 8;
+    private static final int PROMPT_MILLIS = 5;
+
+    /** What the observer took into its graph in the lie's second half. */
+    private final List<Event> admitted = new ArrayList<>();
+
+    private final List<Long> millisUntilPulled = new ArrayList<>();
+
+    @BeforeEach
+    void run() {
+        Result result = new Script(7)
+                .withDepth(DEPTH)
+                .during(2, 18, new Trouble.Lie(List.of(LIAR), "naming a relic", Antiquarian::new))
+                .during(10, 18, new Observing())
+                .run(18);
+        assertThat(result.violations()).isEmpty();
+    }
+
+    /** Otherwise its chain trails at the floor, and whoever names its tip sends everybody on a long walk. */
+    @Test
+    void theyArePulledSideBySide() {
+        assertThat(millisUntilPulled).hasSizeGreaterThan(100).allMatch(millis -> millis <= PROMPT_MILLIS);
+        assertThat(admitted).filteredOn(event -> event.creator() == LIAR).hasSizeGreaterThan(100);
+    }
+
+    @Test
+    void noHonestNodeNamesThem() {
+        assertThat(admitted)
+                .filteredOn(event -> event.creator() != LIAR)
+                .isNotEmpty()
+                .flatMap(Event::parents)
+                .map(EventRef::creator)
+                .doesNotContain(LIAR);
+    }
+
+    private final class Observing implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            Machine observer = world.machines().get(OBSERVER);
+            var arrivedMillis = new HashMap<Want, Long>();
+            observer.delayBy(new Middleman() {
+                @Override
+                public void incoming(int peer, Message message, Channel replica) {
+                    if (peer == LIAR && message instanceof Sketch sketch && sketch.wholeEvent() == null) {
+                        arrivedMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
+                    }
+                    replica.pass(peer, message);
+                }
+
+                @Override
+                public void outgoing(int peer, Message message, Channel links) {
+                    if (message instanceof Message.Pull pull) {
+                        pull.wants().stream()
+                                .map(arrivedMillis::remove)
+                                .filter(Objects::nonNull)
+                                .forEach(arrived -> millisUntilPulled.add(observer.nowMillis() - arrived));
+                    }
+                    links.pass(peer, message);
+                }
+
+                @Override
+                public void logged(Event event) {
+                    admitted.add(event);
+                }
+            });
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines().get(OBSERVER).delayBy(Middleman.NONE);
+        }
+    }
+}
