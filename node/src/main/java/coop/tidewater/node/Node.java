@@ -84,6 +84,7 @@ public final class Node implements AutoCloseable {
 
     private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored) throws IOException {
         Hash network = genesis.hash();
+        Warmup warmup = Warmup.begin();
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
         Recovery recovery = Recovery.of(data, network, isRestored);
         keep(recovery.disk());
@@ -93,6 +94,7 @@ public final class Node implements AutoCloseable {
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
         keep(threads);
+        warmup.await();
 
         var registry = new PrometheusRegistry();
         int cores = Runtime.getRuntime().availableProcessors();

@@ -2,7 +2,7 @@
  * Gives the protocol in {@code core} its threads, disks and sockets. Start at {@link Node}.
  *
  * <pre>
- * The process       NodeProcess, Supervisor, Recovery, Threads, Niceness; config/ is its files
+ * The process       NodeProcess, Supervisor, Recovery, Warmup, Threads, Niceness; config/ is its files
  * Into the core     ReplicaLoop, ReplicaHost; net/ is the links to peers, and api/ those to clients
  * Out of the core   RealEffects, Applier, SignaturePool, KeyNotary, SystemClock; log/ is the event log
  * Watching          Metrics, ThreadTimes, Strain, Tap

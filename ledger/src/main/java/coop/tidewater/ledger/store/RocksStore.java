@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -45,7 +46,8 @@ public final class RocksStore implements Store {
     /** Dirty pages are written as they come, or the event log's syncs would queue behind a whole file of them. */
     private static final int BYTES_PER_WRITEBACK = 1 << 20;
 
-    private static final int SCAN_RECORDS = 1 << 15;
+    private static final int SCAN_KEYS = 1 << 15;
+    private static final int MAX_SCAN_READERS = 8;
 
     private final Path folder;
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -129,20 +131,31 @@ public final class RocksStore implements Store {
         return call("read", () -> Optional.ofNullable(database.get(family(table), keyBytes(key))));
     }
 
+    /**
+     * The next pieces are read on other threads while one is visited. Most of a start goes on reading, because RocksDB steps over
+     * every old version of a record that it had kept for a snapshot.
+     */
     @Override
     public void scan(Table table, Consumer<Run> visitor) {
-        run("scan", () -> {
+        int readers = Math.min(MAX_SCAN_READERS, Runtime.getRuntime().availableProcessors());
+        try (View frozen = view()) {
+            // However this ends, every reader has ended before the view is closed.
+            firstKeysOfPieces(table).stream()
+                    .gather(Gatherers.mapConcurrent(readers, key -> frozen.range(table, key, key + SCAN_KEYS)))
+                    .forEachOrdered(visitor);
+        }
+    }
+
+    private List<Long> firstKeysOfPieces(Table table) {
+        return call("scan", () -> {
             try (var once = new ReadOptions().setFillCache(false);
                     RocksIterator records = database.newIterator(family(table), once)) {
-                records.seekToFirst();
-                while (records.isValid()) {
-                    var piece = new Run.Builder(table);
-                    for (; piece.size() < SCAN_RECORDS && records.isValid(); records.next()) {
-                        piece.add(ByteBuffer.wrap(records.key()).getLong(), records.value());
-                    }
-                    visitor.accept(piece.build());
+                var keys = new ArrayList<Long>();
+                for (records.seekToFirst(); records.isValid(); records.seek(keyBytes(keys.getLast() + SCAN_KEYS))) {
+                    keys.add(ByteBuffer.wrap(records.key()).getLong());
                 }
                 records.status();
+                return keys;
             }
         });
     }

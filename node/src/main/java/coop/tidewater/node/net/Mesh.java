@@ -137,6 +137,12 @@ public final class Mesh implements AutoCloseable {
         this.dialer = new Dialer(calls, loop, nameLookups, config, this::seatToDial, this::complain);
     }
 
+    /** Only for speed: the first mesh in a process is then quicker to make. It opens no socket. */
+    public static void loadLibraries(SigningKey anyKey) {
+        var _ = new PinnedTls(anyKey, _ -> false).newEngine(true);
+        var _ = Epoll.isAvailable();
+    }
+
     /** Enough for a node that nobody calls. */
     public void startCalling() {
         loop.submit(() -> adopt(roster)).syncUninterruptibly();

@@ -1,0 +1,102 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.wire.Decoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A long table is read by several threads, which its visitor must not be able to tell. */
+class ScanTest {
+    private static final long[] MANY = LongStream.range(0, 300_000).toArray();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void everyRecordIsVisitedOnceAndInOrderWhateverTheGaps() {
+        long[] keys = LongStream.concat(Arrays.stream(MANY).skip(5), LongStream.of(1L << 20, 1L << 50))
+                .toArray();
+        try (Store store = RocksStore.open(folder)) {
+            assertThat(scan(store, 0)).isEmpty();
+            store.write(List.of(records(keys, 0)));
+            try (Store.View _ = store.view()) {
+                store.write(List.of(records(keys, 1)));
+                assertThat(scan(store, 1)).isEqualTo(keys);
+            }
+        }
+    }
+
+    @Test
+    void aVisitorThatGivesUpIsHeardAndLeavesTheStoreUsable() {
+        var refusal = new IllegalStateException();
+        try (Store store = RocksStore.open(folder)) {
+            store.write(List.of(records(MANY, 0)));
+            assertThatThrownBy(() -> store.scan(Table.ACCOUNTS, _ -> {
+                        throw refusal;
+                    }))
+                    .isSameAs(refusal);
+            assertThat(scan(store, 0)).isEqualTo(MANY);
+        }
+    }
+
+    @Test
+    void aChangedByteInTheMiddleIsReportedAsDamage() throws IOException {
+        FoundingFiles founding = FoundingFiles.create(folder.resolve("founding"));
+        founding.write(records(MANY, 0));
+        founding.write(Run.of(Table.CHECKPOINT, 0, new byte[1]));
+        try (Store store = foundedFrom(founding);
+                Stream<Path> files = Files.list(founding.folder())) {
+            Path accounts = files.sorted().findFirst().orElseThrow(); // The store has it as a hard link.
+            byte[] bytes = Files.readAllBytes(accounts);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(accounts, bytes);
+
+            assertThatThrownBy(() -> scan(store, 0))
+                    .isInstanceOfSatisfying(
+                            StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+        }
+    }
+
+    private Store foundedFrom(FoundingFiles founding) {
+        RocksStore store = RocksStore.open(folder.resolve("store"));
+        store.foundFrom(founding);
+        return store;
+    }
+
+    private static Run records(long[] keys, int version) {
+        var run = new Run.Builder(Table.ACCOUNTS);
+        Arrays.stream(keys).forEach(key -> run.add(key, out -> out.varint(key + version)));
+        return run.build();
+    }
+
+    /** The keys visited, each of which must have that version's value. */
+    private static long[] scan(Store store, int version) {
+        Thread caller = Thread.currentThread();
+        var keys = new ArrayList<Long>();
+        store.scan(Table.ACCOUNTS, piece -> {
+            assertThat(Thread.currentThread()).isSameAs(caller);
+            for (int i = 0; i < piece.size(); i++) {
+                long value = Decoder.whole(piece.value(i), Decoder::varint);
+                assertThat(value).isEqualTo(piece.key(i) + version);
+                keys.add(piece.key(i));
+            }
+        });
+        return keys.stream().mapToLong(Long::longValue).toArray();
+    }
+}
