@@ -34,9 +34,6 @@ final class Author {
     /** So they do in a round that has outlasted this many events, since nodes that have just gone take two rounds to miss. */
     private static final int DRAGGING_EVENTS = 3;
 
-    /** A supermajority is usually endorsed by the event after the witness. */
-    private static final int SLOW_ENDORSING_INDEX = 2;
-
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
     private static final int BUSY_ROUNDS = 4;
 
@@ -83,7 +80,6 @@ final class Author {
     private long witnessMillis;
     private boolean hasNoneToSpare;
     private int endorsed;
-    private long closedUntilMillis;
     private long awaitedRound;
     private long awaitedUntilMillis;
 
@@ -206,14 +202,8 @@ final class Author {
         boolean isOfUse = advances ? !awaitsStragglers(draft.round()) : isFree || draft.endorsesMore();
         boolean isStep = advances || (draft.endorsed() >= roster.supermajority() && endorsed < roster.supermajority());
         if (isSound && isValid && isOfUse && (isDue || isStep) && mayBegin && gate.admits(draft.round())) {
-            boolean hasEndorsedLate = index >= SLOW_ENDORSING_INDEX && isStep;
             endorsed = draft.endorsed();
-            if (hasEndorsedLate) {
-                closedUntilMillis = context.nowMillis()
-                        + (long) DRAGGING_EVENTS * context.tempo().eventMillis();
-            }
             if (advances) {
-                closedUntilMillis = 0;
                 hasNoneToSpare = tips.countFrom(draft.round() - 2, context.nowMillis())
                         <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
                 witnessMillis = context.nowMillis();
@@ -254,11 +244,7 @@ final class Author {
         for (int creator = 0; creator < roster.size(); creator++) {
             Event tip = tips.of(creator);
             boolean isNews = tip != null && tip.ref().packedSlot() > namedSlots[creator] && tip.round() >= oldestRound;
-            if (tip != null
-                    && isNews
-                    && creator != self
-                    && !isTooLate(creator)
-                    && tips.mayName(creator, context.nowMillis())) {
+            if (tip != null && isNews && creator != self && tips.mayName(creator, context.nowMillis())) {
                 parents.add(tip.ref());
             }
         }
@@ -271,14 +257,6 @@ final class Author {
             parents.addFirst(selfParent.ref());
         }
         return parents;
-    }
-
-    /**
-     * A witness that arrives as the next are being made splits their vote. So a slow round is closed to newcomers one step earlier:
-     * then either somebody's endorsement has shown it to all the voters, or none of them has heard of it.
-     */
-    private boolean isTooLate(int creator) {
-        return context.nowMillis() < closedUntilMillis && namedSlots[creator] < Slot.pack(creator, round(), 0);
     }
 
     private void create(Slot slot, List<EventRef> parents, boolean mayCarry) {
