@@ -298,9 +298,7 @@ final class Intake {
             }
         }
         if (orphan.gaps > 0) {
-            // It will probably not match. Finding that out only once its parents are in would take a round trip for
-            // each layer.
-            if (whole == null && (namesARelic(sketch) || (isDivided() && namesAForker(sketch)))) {
+            if (whole == null && willProbablyNotMatch(orphan)) {
                 await(Want.exactly(sketch.ref()), orphan);
             }
             return null;
@@ -329,6 +327,18 @@ final class Intake {
             dividedUntilMillis = context.nowMillis() + DIVIDED_MILLIS;
             reconsiderWithin(0);
         }
+    }
+
+    /** Finding that out only once its parents are in would take a round trip for each layer. */
+    private boolean willProbablyNotMatch(Orphan bare) {
+        return namesARelic(bare.sketch) || hasLostAParent(bare) || (isDivided() && namesAForker(bare.sketch));
+    }
+
+    /** Not counted at the floor, or while the graph is behind: there it is usual, and the next blocks settle it. */
+    private boolean hasLostAParent(Orphan orphan) {
+        return orphan.oldestParentRound < graph.floor()
+                && orphan.round() > graph.floor()
+                && graph.highestRound() >= graph.floor() + graph.depth();
     }
 
     private boolean isDivided() {
@@ -493,6 +503,17 @@ final class Intake {
                 .clear();
         repair.closeBelow(floor, ready::add);
         admitReady();
+        pullWhatLostAParent();
+    }
+
+    /** Or liars could send their sketches early, and hold back the lowest until the floor had passed the parents. */
+    private void pullWhatLostAParent() {
+        for (Orphan orphan : orphans.where(this::hasLostAParent)) {
+            Want whole = Want.exactly(orphan.sketch.ref());
+            if (orphan.sketch.wholeEvent() == null && orphan.gaps > 0 && !orphan.awaited.contains(whole)) {
+                await(whole, orphan);
+            }
+        }
     }
 
     /** An orphan's sponsor may be a liar that keeps its budget empty, while an honest creator waits further up. */

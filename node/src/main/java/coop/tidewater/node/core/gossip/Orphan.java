@@ -2,6 +2,7 @@ package coop.tidewater.node.core.gossip;
 
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Want;
+import coop.tidewater.protocol.event.Slot;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,7 @@ final class Orphan {
     final Sketch sketch;
     final int bringer;
     final long arrivedMillis;
+    final long oldestParentRound;
 
     /** It was not pushed by its creator, in order and at the honest pace. */
     boolean isOutOfTurn;
@@ -38,6 +40,15 @@ final class Orphan {
         this.sketch = sketch;
         this.bringer = bringer;
         this.arrivedMillis = arrivedMillis;
+        this.oldestParentRound = oldestParentRoundOf(sketch);
+    }
+
+    private static long oldestParentRoundOf(Sketch sketch) {
+        long oldest = sketch.ref().round();
+        for (int parent = 0; parent < sketch.parentCount(); parent++) {
+            oldest = Math.min(oldest, Slot.roundOf(sketch.parentSlot(parent)));
+        }
+        return oldest;
     }
 
     long round() {
