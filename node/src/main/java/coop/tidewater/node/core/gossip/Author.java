@@ -31,9 +31,6 @@ final class Author {
      */
     private static final int SEATS_PER_SPARE = 30;
 
-    /** So they do in a round that has outlasted this many events, since nodes that have just gone take two rounds to miss. */
-    private static final int DRAGGING_EVENTS = 3;
-
     /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
     private static final int BUSY_ROUNDS = 4;
 
@@ -142,7 +139,7 @@ final class Author {
         boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
         int gapMillis = isCrawling ? CRAWL_MILLIS : isBusy ? context.tempo().eventMillis() : pace.heartbeatMillis();
         long dueMillis = Math.max(lookMillis, createdMillis + gapMillis);
-        boolean isEager = isBusy && !isCrawling && (hasNoneToSpare || isRoundDragging(now - witnessMillis, gapMillis));
+        boolean isEager = isBusy && !isCrawling && hasNoneToSpare;
         long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
         if (now < earliestMillis) {
             return earliestMillis;
@@ -150,11 +147,6 @@ final class Author {
         createIfOfUse(now >= dueMillis, isCurrent);
         lookMillis = now + (isEager || now < awaitedUntilMillis ? LOOK_MILLIS : pace.eventMillis() / 4 + 1);
         return lookMillis;
-    }
-
-    /** Once the free events are used up, the next is due anyway. */
-    private static boolean isRoundDragging(long ageMillis, long gapMillis) {
-        return ageMillis > DRAGGING_EVENTS * gapMillis + gapMillis / 2 && ageMillis < FREE_MILLIS;
     }
 
     /**

@@ -30,7 +30,7 @@ public final class Uplink {
     /** A node lags when no round trip, to any peer, has been shorter than the first of these during the second. */
     private static final int LAGGING_ROUND_TRIP_MILLIS = 300;
 
-    private static final int LAGGING_MILLIS = 500;
+    private static final int LAGGING_MILLIS = 800;
 
     private static final double GAIN_WHEN_ON_TIME = 0.02;
     private static final double MIN_HEALTH = 0.02;
