@@ -46,8 +46,8 @@ processor time for the graph. **It was not run again on 300 real nodes.**
 still a stall: the paused node took 16 to 24 s to serve. It has three donors, whose links are nearly full, which is the likely cause.
 Donors have since been made to give more in so small a network, and this was not run again.
 
-**What it costs elsewhere.** With suspension off, `liars` at 300 nodes has p99 5,519 ms at a depth of 8, 3,297 at 12 and 3,317 at 24; one seed each, and the stall behind
-it was not traced. With suspension, the default, it has 3,403. A depth of 12 may be the better choice, but by arithmetic it takes about all of the slack in `crashes`, and that was not run.
+**What it costs elsewhere.** With suspension off, `liars` at 300 nodes had p99 5,519 ms at a depth of 8, 3,297 at 12 and 3,317 at 24. That was an attack which the
+smaller depth only showed sooner, and it is mended ([149](149-a-parent-that-everyone-has-dropped.md)).
 
 **Wrong guess:** that a node should get no gossip until its blocks are nearly in, to spare its link. Listening then starts late, and takes the depth, three uncertified
 rounds and the two by which a follower trails.
