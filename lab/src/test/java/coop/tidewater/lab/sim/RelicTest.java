@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Antiquarian;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.net.Conditions;
+import coop.tidewater.lab.wan.Sites;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Want;
@@ -12,8 +14,8 @@ import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each of a liar's events names a parent that everyone has dropped, so each must be pulled whole. A round trip takes longer than an event. */
@@ -26,13 +28,14 @@ class RelicTest {
     /** What the observer took into its graph in the lie's second half. */
     private final List<Event> admitted = new ArrayList<>();
 
+    private final Map<Want, Long> unpulledSinceMillis = new HashMap<>();
     private final List<Long> millisUntilPulled = new ArrayList<>();
 
-    @BeforeEach
-    void run() {
+    private void run(double loss) {
         Result result = new Script(7)
                 .withDepth(DEPTH)
                 .during(2, 18, new Trouble.Lie(List.of(LIAR), "naming a relic", Antiquarian::new))
+                .during(1, 18, new Trouble.PoorNetwork(Conditions.TARGET.withLoss(loss)))
                 .during(10, 18, new Observing())
                 .run(18);
         assertThat(result.violations()).isEmpty();
@@ -41,12 +44,33 @@ class RelicTest {
     /** Otherwise its chain trails at the floor, and whoever names its tip sends everybody on a long walk. */
     @Test
     void theyArePulledSideBySide() {
+        run(Sites.LOSS);
+
+        assertThat(unpulledSinceMillis).isEmpty();
         assertThat(millisUntilPulled).hasSizeGreaterThan(100).allMatch(millis -> millis <= PROMPT_MILLIS);
         assertThat(admitted).filteredOn(event -> event.creator() == LIAR).hasSizeGreaterThan(100);
     }
 
+    /** A lost packet would hold one up for a few rounds, however it was pulled. */
+    @Test
+    void noneIsAdmittedLateUnlessAPacketIsLost() {
+        run(0);
+
+        long highestRound = 0;
+        var roundsLate = new ArrayList<Long>();
+        for (Event event : admitted) {
+            highestRound = Math.max(highestRound, event.round());
+            if (event.creator() == LIAR) {
+                roundsLate.add(highestRound - event.round());
+            }
+        }
+        assertThat(roundsLate).hasSizeGreaterThan(100).allMatch(late -> late <= DEPTH / 2);
+    }
+
     @Test
     void noHonestNodeNamesThem() {
+        run(Sites.LOSS);
+
         assertThat(admitted)
                 .filteredOn(event -> event.creator() != LIAR)
                 .isNotEmpty()
@@ -64,12 +88,11 @@ class RelicTest {
         @Override
         public void begin(World world) {
             Machine observer = world.machines().get(OBSERVER);
-            var arrivedMillis = new HashMap<Want, Long>();
             observer.delayBy(new Middleman() {
                 @Override
                 public void incoming(int peer, Message message, Channel replica) {
                     if (peer == LIAR && message instanceof Sketch sketch && sketch.wholeEvent() == null) {
-                        arrivedMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
+                        unpulledSinceMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
                     }
                     replica.pass(peer, message);
                 }
@@ -78,7 +101,7 @@ class RelicTest {
                 public void outgoing(int peer, Message message, Channel links) {
                     if (message instanceof Message.Pull pull) {
                         pull.wants().stream()
-                                .map(arrivedMillis::remove)
+                                .map(unpulledSinceMillis::remove)
                                 .filter(Objects::nonNull)
                                 .forEach(arrived -> millisUntilPulled.add(observer.nowMillis() - arrived));
                     }
