@@ -162,11 +162,13 @@ class DeploymentTest {
 
         network.close();
         Files.setPosixFilePermissions(network.files.keyFile(), PosixFilePermissions.fromString("rw-r--r--"));
+        Files.writeString(network.config().dataFolder().resolve("rules"), "1\n");
         try (var _ = new ServerSocket(network.config().listen().port())) {
             assertThat(network.fails(doctor))
                     .contains(
                             "cannot listen on " + network.config().listen(),
                             "chmod 600",
+                            "other ordering rules",
                             "no node answered",
                             "0 of 3 take calls");
         }

@@ -58,6 +58,18 @@ public record MachineChecks(NodeConfig config) {
                 : Finding.warn("they do not hold " + seat + "; no peer will answer until they are admitted");
     }
 
+    public Finding data(Hash network) throws IOException {
+        Path folder = config.dataFolder();
+        if (!DataFolder.isClaimed(folder)) {
+            return Finding.ok("there is none yet");
+        }
+        if (DataFolder.isInUse(folder)) {
+            return Finding.ok("in use; stop the node to have it checked");
+        }
+        DataFolder.open(folder, network, config.id()).close();
+        return Finding.ok("it is this node's, and under these ordering rules");
+    }
+
     public Finding disk() throws IOException {
         Path folder = config.dataFolder();
         while (!Files.exists(folder)) {

@@ -66,6 +66,11 @@ public final class DataFolder implements Closeable {
         }
     }
 
+    /** Whether it is some node's already. Opening any other makes it so. */
+    public static boolean isClaimed(Path folder) {
+        return Files.exists(folder.resolve(OWNER));
+    }
+
     /** Whether a node is running on it. */
     public static boolean isInUse(Path folder) throws IOException {
         if (!Files.exists(folder.resolve(LOCK))) {
