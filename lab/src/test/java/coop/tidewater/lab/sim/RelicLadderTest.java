@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Want;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,11 +39,23 @@ class RelicLadderTest {
     private static final int SECONDS = 12;
     private static final int PROMPT_MILLIS = 5;
 
+    /** What a node may ask of one peer, and may save up for a second. Stated anew, so that a tighter limit is no excuse. */
+    private static final double PULLS_PER_SECOND = 2_000.0 / NODES;
+
+    /** A pull that the allowance held back is tried again within this time. */
+    private static final int RETRY_MILLIS = 200;
+
+    private enum Pulled {
+        AHEAD,
+        NOT_FOR_WANT_OF_ALLOWANCE,
+        NOT_WITHOUT_EXCUSE
+    }
+
     private final List<Insider> gang = new ArrayList<>();
     private long ladderRound;
 
     /** For each rung that the observer held when it admitted the one below: had it been asked for by then? */
-    private final List<Boolean> wasPulledAhead = new ArrayList<>();
+    private final List<Pulled> rungs = new ArrayList<>();
 
     /** The younger self-parent is still above the floor when the rungs arrive. */
     @ParameterizedTest
@@ -49,21 +63,29 @@ class RelicLadderTest {
     void theRungsArePulledSideBySide(int ageRounds) {
         run(1, ageRounds, 1);
 
-        assertThat(wasPulledAhead).hasSizeGreaterThan(20).containsOnly(true);
+        assertThat(rungs).hasSizeGreaterThan(20).containsOnly(Pulled.AHEAD);
     }
 
-    /** A high index makes a node look for a whole chain, which uses up what it may ask of that liar. That delays a few pulls. */
     @Test
-    void soAreNearlyAllWhenPullsAreScarce() {
-        // Such liars are soon left unnamed, so one run shows few ladders.
+    void soTheyAreWhenALongChainIsClaimedBelowTheFloor() {
+        run(1, 2 * DEPTH, Slot.MAX_INDEX);
+
+        assertThat(rungs).hasSizeGreaterThan(20).containsOnly(Pulled.AHEAD);
+    }
+
+    /** A high index makes a node look for a whole chain, which uses up what it may ask of that liar. Nothing else may delay a pull. */
+    @Test
+    void onlyAnEmptyAllowanceDelaysAPull() {
+        // The first seed shows too few ladders, and none that is delayed.
         for (int seed = 1; seed <= 3; seed++) {
             run(seed, DEPTH + 2, Slot.MAX_INDEX);
         }
 
-        assertThat(wasPulledAhead)
-                .hasSizeGreaterThan(20)
-                .filteredOn(was -> !was)
-                .hasSizeLessThan(wasPulledAhead.size() / 4);
+        assertThat(rungs)
+                .hasSizeGreaterThan(3 * 20)
+                .doesNotContain(Pulled.NOT_WITHOUT_EXCUSE)
+                .filteredOn(rung -> rung != Pulled.AHEAD)
+                .hasSizeLessThan(rungs.size() / 4);
     }
 
     private void run(long seed, int ageRounds, int relicIndex) {
@@ -127,6 +149,9 @@ class RelicLadderTest {
 
         private final Map<Long, Rung> rungsBySlotBelow = new HashMap<>();
         private final Set<Want> pulled = new HashSet<>();
+        private final Allowance[] allowances =
+                Stream.generate(Allowance::new).limit(NODES).toArray(Allowance[]::new);
+        private final long[] emptyUntilMillis = new long[NODES];
 
         @Override
         public List<Integer> nodes() {
@@ -150,6 +175,7 @@ class RelicLadderTest {
                 public void outgoing(int peer, Message message, Channel links) {
                     if (message instanceof Message.Pull pull) {
                         pulled.addAll(pull.wants());
+                        charge(peer, pull, observer.nowMillis());
                     }
                     links.pass(peer, message);
                 }
@@ -160,10 +186,32 @@ class RelicLadderTest {
                     if (above != null
                             && GANG.contains(event.creator())
                             && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
-                        wasPulledAhead.add(pulled.contains(Want.exactly(above.ref())));
+                        rungs.add(judge(above, observer.nowMillis()));
                     }
                 }
             });
+        }
+
+        /** Reckons the allowance from what goes over the link. A request to relay is not charged to it. */
+        private void charge(int peer, Message.Pull pull, long nowMillis) {
+            long count = pull.wants().stream()
+                    .filter(want -> want.kind() != Want.Kind.AFTER)
+                    .count();
+            double left = allowances[peer].refill(nowMillis, PULLS_PER_SECOND, Math.ceil(PULLS_PER_SECOND)) - count;
+            allowances[peer].spend(count);
+            if (left < 1) {
+                emptyUntilMillis[peer] = nowMillis + (long) ((1 - left) * 1000 / PULLS_PER_SECOND);
+            }
+        }
+
+        private Pulled judge(Rung rung, long nowMillis) {
+            if (pulled.contains(Want.exactly(rung.ref()))) {
+                return Pulled.AHEAD;
+            }
+            long lastTryMillis = Math.max(rung.arrivedMillis(), nowMillis - RETRY_MILLIS);
+            return emptyUntilMillis[rung.ref().creator()] >= lastTryMillis
+                    ? Pulled.NOT_FOR_WANT_OF_ALLOWANCE
+                    : Pulled.NOT_WITHOUT_EXCUSE;
         }
 
         private static boolean isRung(Sketch sketch) {
