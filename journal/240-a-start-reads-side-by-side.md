@@ -18,7 +18,7 @@ that have kills of 1 s in the peak. Each column is one restart. Seconds count fr
 | blocks, until it takes an action and a read is fresh | 2.3 | 1.9 | 4.4 |
 | **served after**, from the start of the process | **10.9** | **14.6** | **17.4** |
 
-I had expected the posts. They cost about a second at 30 GB. The accounts are the same two million at any size, but a node serves 64 snapshots, for which RocksDB keeps
+I had expected the posts. They cost under a second at 30 GB. The accounts are the same two million at any size, but a node serves 64 snapshots, for which RocksDB keeps
 the old versions of each, and a scan steps over them all, on one thread. So a start is slowest after three and a half minutes of the peak, when all 64 are from the peak.
 
 Peers gave 11 to 15 MB/s of blocks, which grow by about 5. So each second of loading costs more than half a second of fetching too. The gate costs nothing, since the node serves before it signs.
@@ -35,16 +35,17 @@ Peers gave 11 to 15 MB/s of blocks, which grow by about 5. So each second of loa
 | do not touch the heap first | not built | The cost would return as pauses. |
 | let peers give more | not built | It would come out of gossip ([212](212-clients-crowded-out-the-returning-node.md)). |
 
-**Under load**, every restart that was measured:
+**Under load**, the restarts of every run that ended:
 
 | State | Kills, in seconds into the peak | Before | After |
 |---|---|---|---|
 | 2 GB | 15, 50, 85 | 13.2, 12.9, 15.2; and again 12.4, 10.9, 11.5 | 9.8, 9.0, 9.4 |
 | 30 GB | 5, 235 | 14.9, 14.6 | 7.3, **17.4** |
+| 50 GB, at `21a5e62`, on 22 cores | 20, 55, 90 | | 10.2, 10.3, 10.4 |
 | 44 GB, at `21a5e62`, on 22 cores | 310 | 17.1, at 50 GB and `00572b3` | 10.7 |
 
 **What went worse.** The 17.4 s came with the change. The four nodes and the generator were using 16.7 of their 18 cores, all four nodes were compacting, and even the steps that had not changed were slower.
 Blocks came as fast as ever, and waited to be applied. Reading side by side needs idle cores, so **without them the goal can still be missed**.
 
-A run at 50 GB collapsed into retries, and was stopped without a verdict when 462,648 actions had been given up. Other work had been started on its 18 cores: the retries began before the first kill, and its threads
+The first of the two runs at 50 GB, at `d6ee4bf`, collapsed into retries, and was stopped without a verdict when 462,648 actions had been given up. Other work had been started on its 18 cores: the retries began before the first kill, and its threads
 waited for a core twice as long as they ran. That four nodes short of processor time do not recover from the peak is known ([211](211-the-generator-shares-the-machine.md)), and is not mended.
