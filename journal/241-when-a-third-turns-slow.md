@@ -21,5 +21,6 @@ first second decide the figure, and a few nodes' events, printed one by one, sho
 **The choice: none of them, so the goal is missed.** The last two meet it, but wherever steps were hurried the peak fell from 4.7 rounds a second to 3.7 or 3.8, and stayed there.
 The peak is the main job, and a change of pace could not be tried on 300 real nodes.
 
-**Wrong guess:** that a rule for long rounds leaves short ones alone. At best a round is exactly two events, and each node's witness keeps its place in the round. The likely cause is
-that one hurried step moves a node's timer for good, and the network settles into a slower rhythm.
+**Wrong guess:** that a rule for long rounds leaves short ones alone. At best a round is exactly two events. Why hurrying
+slows them was not found. A second guess, that it only breaks the lock step in which simulated nodes start, was wrong too: with their starts spread over half a second, and no hurrying, rounds stay at
+4.7 a second, though p50 and p99 rise to 759 and 1,058.

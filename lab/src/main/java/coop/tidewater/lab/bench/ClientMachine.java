@@ -113,8 +113,7 @@ final class ClientMachine implements AutoCloseable {
                             .get(node)
                             .forMetrics()
                             .ifPresent(api -> meters.put(node, new Meter(http, api, clock))));
-            // A loop that queues behind the nodes' threads sends late and in bursts, which no crowd of members would
-            // do.
+            // A loop that queues behind the nodes' threads would send late and in bursts, as no crowd does.
             try (var _ = Niceness.goAhead()) {
                 return driver.run(
                         clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);

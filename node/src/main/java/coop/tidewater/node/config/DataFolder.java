@@ -104,8 +104,7 @@ public final class DataFolder implements Closeable {
         if (!found.equals(owner)) {
             throw new SetupException("the data folder " + folder + " belongs to " + found + ", not to " + owner);
         }
-        // A restart derives the newest blocks again, and under other rules they could differ from those that were
-        // signed.
+        // A restart derives the newest blocks again, and under other rules they could differ from the signed ones.
         if (!has(RULES) || !read(RULES).equals(String.valueOf(Rules.VERSION))) {
             throw new SetupException("the data folder " + folder
                     + " was written under other ordering rules: run the release that wrote it");
