@@ -94,7 +94,7 @@ class RelicLadderTest {
         Result result = new Script(NODES, seed)
                 .withDepth(DEPTH)
                 .during(4, SECONDS, new Trouble.Lie(GANG, liar -> new Stacker(liar, ageRounds, relicIndex)))
-                .during(4, SECONDS, new Observing())
+                .during(4, SECONDS, new Wiretap(OBSERVER, Observing::new))
                 .run(SECONDS);
 
         assertThat(result.violations()).isEmpty();
@@ -144,7 +144,7 @@ class RelicLadderTest {
         }
     }
 
-    private final class Observing implements Trouble {
+    private final class Observing implements Middleman {
         private record Rung(EventRef ref, long arrivedMillis) {}
 
         private final Map<Long, Rung> rungsBySlotBelow = new HashMap<>();
@@ -152,44 +152,37 @@ class RelicLadderTest {
         private final Allowance[] allowances =
                 Stream.generate(Allowance::new).limit(NODES).toArray(Allowance[]::new);
         private final long[] emptyUntilMillis = new long[NODES];
+        private final Machine observer;
 
-        @Override
-        public List<Integer> nodes() {
-            return List.of();
+        Observing(Machine observer) {
+            this.observer = observer;
         }
 
         @Override
-        public void begin(World world) {
-            Machine observer = world.machines().get(OBSERVER);
-            observer.delayBy(new Middleman() {
-                @Override
-                public void incoming(int peer, Message message, Channel replica) {
-                    if (message instanceof Sketch sketch && isRung(sketch)) {
-                        rungsBySlotBelow.putIfAbsent(
-                                sketch.parentSlot(1), new Rung(sketch.ref(), observer.nowMillis()));
-                    }
-                    replica.pass(peer, message);
-                }
+        public void incoming(int peer, Message message, Channel replica) {
+            if (message instanceof Sketch sketch && isRung(sketch)) {
+                rungsBySlotBelow.putIfAbsent(sketch.parentSlot(1), new Rung(sketch.ref(), observer.nowMillis()));
+            }
+            replica.pass(peer, message);
+        }
 
-                @Override
-                public void outgoing(int peer, Message message, Channel links) {
-                    if (message instanceof Message.Pull pull) {
-                        pulled.addAll(pull.wants());
-                        charge(peer, pull, observer.nowMillis());
-                    }
-                    links.pass(peer, message);
-                }
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {
+            if (message instanceof Message.Pull pull) {
+                pulled.addAll(pull.wants());
+                charge(peer, pull, observer.nowMillis());
+            }
+            links.pass(peer, message);
+        }
 
-                @Override
-                public void logged(Event event) {
-                    Rung above = rungsBySlotBelow.get(event.ref().packedSlot());
-                    if (above != null
-                            && GANG.contains(event.creator())
-                            && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
-                        rungs.add(judge(above, observer.nowMillis()));
-                    }
-                }
-            });
+        @Override
+        public void logged(Event event) {
+            Rung above = rungsBySlotBelow.get(event.ref().packedSlot());
+            if (above != null
+                    && GANG.contains(event.creator())
+                    && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
+                rungs.add(judge(above, observer.nowMillis()));
+            }
         }
 
         /** Reckons the allowance from what goes over the link. A request to relay is not charged to it. */
@@ -216,11 +209,6 @@ class RelicLadderTest {
 
         private static boolean isRung(Sketch sketch) {
             return sketch.parentCount() == 2 && GANG.contains(sketch.ref().creator());
-        }
-
-        @Override
-        public void end(World world) {
-            world.machines().get(OBSERVER).delayBy(Middleman.NONE);
         }
     }
 }

@@ -36,7 +36,7 @@ class RelicTest {
                 .withDepth(DEPTH)
                 .during(2, 18, new Trouble.Lie(List.of(LIAR), "naming a relic", Antiquarian::new))
                 .during(1, 18, new Trouble.PoorNetwork(Conditions.TARGET.withLoss(loss)))
-                .during(10, 18, new Observing())
+                .during(10, 18, new Wiretap(OBSERVER, Observing::new))
                 .run(18);
         assertThat(result.violations()).isEmpty();
     }
@@ -79,45 +79,35 @@ class RelicTest {
                 .doesNotContain(LIAR);
     }
 
-    private final class Observing implements Trouble {
-        @Override
-        public List<Integer> nodes() {
-            return List.of();
+    private final class Observing implements Middleman {
+        private final Machine observer;
+
+        Observing(Machine observer) {
+            this.observer = observer;
         }
 
         @Override
-        public void begin(World world) {
-            Machine observer = world.machines().get(OBSERVER);
-            observer.delayBy(new Middleman() {
-                @Override
-                public void incoming(int peer, Message message, Channel replica) {
-                    if (peer == LIAR && message instanceof Sketch sketch && sketch.wholeEvent() == null) {
-                        unpulledSinceMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
-                    }
-                    replica.pass(peer, message);
-                }
-
-                @Override
-                public void outgoing(int peer, Message message, Channel links) {
-                    if (message instanceof Message.Pull pull) {
-                        pull.wants().stream()
-                                .map(unpulledSinceMillis::remove)
-                                .filter(Objects::nonNull)
-                                .forEach(arrived -> millisUntilPulled.add(observer.nowMillis() - arrived));
-                    }
-                    links.pass(peer, message);
-                }
-
-                @Override
-                public void logged(Event event) {
-                    admitted.add(event);
-                }
-            });
+        public void incoming(int peer, Message message, Channel replica) {
+            if (peer == LIAR && message instanceof Sketch sketch && sketch.wholeEvent() == null) {
+                unpulledSinceMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
+            }
+            replica.pass(peer, message);
         }
 
         @Override
-        public void end(World world) {
-            world.machines().get(OBSERVER).delayBy(Middleman.NONE);
+        public void outgoing(int peer, Message message, Channel links) {
+            if (message instanceof Message.Pull pull) {
+                pull.wants().stream()
+                        .map(unpulledSinceMillis::remove)
+                        .filter(Objects::nonNull)
+                        .forEach(arrived -> millisUntilPulled.add(observer.nowMillis() - arrived));
+            }
+            links.pass(peer, message);
+        }
+
+        @Override
+        public void logged(Event event) {
+            admitted.add(event);
         }
     }
 }
