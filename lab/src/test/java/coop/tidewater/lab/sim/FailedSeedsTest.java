@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.core.edge.Tally.Mark;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
@@ -45,5 +46,14 @@ class FailedSeedsTest {
     @Test
     void seed1080176TwoNodesBehindTheirGatesNameOnlyEachOther() {
         passes(1_080_176);
+    }
+
+    /** It ran out of memory, with 3.3 million answers queued. */
+    @Test
+    void seed4010824AFloodOfPullsFillsEveryUplink() {
+        Result result = Simulation.run(RandomPlan.of(4_010_824, OptionalInt.empty()), 1);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.EVENTS_SERVED)).isLessThan(500_000);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.edge.Allowance;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Want;
@@ -20,9 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -39,58 +37,27 @@ class RelicLadderTest {
     private static final int SECONDS = 12;
     private static final int PROMPT_MILLIS = 5;
 
-    /** What a node may ask of one peer, and may save up for a second. Stated anew, so that a tighter limit is no excuse. */
-    private static final double PULLS_PER_SECOND = 2_000.0 / NODES;
-
-    /** A pull that the allowance held back is tried again within this time. */
-    private static final int RETRY_MILLIS = 200;
-
-    private enum Pulled {
-        AHEAD,
-        NOT_FOR_WANT_OF_ALLOWANCE,
-        NOT_WITHOUT_EXCUSE
-    }
-
     private final List<Insider> gang = new ArrayList<>();
     private long ladderRound;
 
     /** For each rung that the observer held when it admitted the one below: had it been asked for by then? */
-    private final List<Pulled> rungs = new ArrayList<>();
+    private final List<Boolean> wasPulledAhead = new ArrayList<>();
 
     /** The younger self-parent is still above the floor when the rungs arrive. */
     @ParameterizedTest
     @ValueSource(ints = {DEPTH + 2, 2 * DEPTH})
     void theRungsArePulledSideBySide(int ageRounds) {
-        run(1, ageRounds, 1);
-
-        assertThat(rungs).hasSizeGreaterThan(20).containsOnly(Pulled.AHEAD);
+        pullsAhead(1, ageRounds, 1);
     }
 
-    @Test
-    void soTheyAreWhenALongChainIsClaimedBelowTheFloor() {
-        run(1, 2 * DEPTH, Slot.MAX_INDEX);
-
-        assertThat(rungs).hasSizeGreaterThan(20).containsOnly(Pulled.AHEAD);
+    /** A high index makes a node look for a whole chain, which must not use up what it may ask of that liar. */
+    @ParameterizedTest
+    @CsvSource({"1, 10", "2, 10", "3, 10", "1, 16"})
+    void soTheyAreWhenALongChainIsClaimed(long seed, int ageRounds) {
+        pullsAhead(seed, ageRounds, Slot.MAX_INDEX);
     }
 
-    /** A high index makes a node look for a whole chain, which uses up what it may ask of that liar. Nothing else may delay a pull. */
-    @Test
-    void onlyAnEmptyAllowanceDelaysAPull() {
-        // The first seed shows too few ladders, and none that is delayed.
-        for (int seed = 1; seed <= 3; seed++) {
-            run(seed, DEPTH + 2, Slot.MAX_INDEX);
-        }
-
-        assertThat(rungs)
-                .hasSizeGreaterThan(3 * 20)
-                .doesNotContain(Pulled.NOT_WITHOUT_EXCUSE)
-                .filteredOn(rung -> rung != Pulled.AHEAD)
-                .hasSizeLessThan(rungs.size() / 4);
-    }
-
-    private void run(long seed, int ageRounds, int relicIndex) {
-        gang.clear();
-        ladderRound = 0;
+    private void pullsAhead(long seed, int ageRounds, int relicIndex) {
         Result result = new Script(NODES, seed)
                 .withDepth(DEPTH)
                 .during(4, SECONDS, new Trouble.Lie(GANG, liar -> new Stacker(liar, ageRounds, relicIndex)))
@@ -98,6 +65,7 @@ class RelicLadderTest {
                 .run(SECONDS);
 
         assertThat(result.violations()).isEmpty();
+        assertThat(wasPulledAhead).hasSizeGreaterThan(20).containsOnly(true);
     }
 
     private final class Stacker implements Middleman {
@@ -149,9 +117,6 @@ class RelicLadderTest {
 
         private final Map<Long, Rung> rungsBySlotBelow = new HashMap<>();
         private final Set<Want> pulled = new HashSet<>();
-        private final Allowance[] allowances =
-                Stream.generate(Allowance::new).limit(NODES).toArray(Allowance[]::new);
-        private final long[] emptyUntilMillis = new long[NODES];
         private final Machine observer;
 
         Observing(Machine observer) {
@@ -170,7 +135,6 @@ class RelicLadderTest {
         public void outgoing(int peer, Message message, Channel links) {
             if (message instanceof Message.Pull pull) {
                 pulled.addAll(pull.wants());
-                charge(peer, pull, observer.nowMillis());
             }
             links.pass(peer, message);
         }
@@ -181,30 +145,8 @@ class RelicLadderTest {
             if (above != null
                     && GANG.contains(event.creator())
                     && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
-                rungs.add(judge(above, observer.nowMillis()));
+                wasPulledAhead.add(pulled.contains(Want.exactly(above.ref())));
             }
-        }
-
-        /** Reckons the allowance from what goes over the link. A request to relay is not charged to it. */
-        private void charge(int peer, Message.Pull pull, long nowMillis) {
-            long count = pull.wants().stream()
-                    .filter(want -> want.kind() != Want.Kind.AFTER)
-                    .count();
-            double left = allowances[peer].refill(nowMillis, PULLS_PER_SECOND, Math.ceil(PULLS_PER_SECOND)) - count;
-            allowances[peer].spend(count);
-            if (left < 1) {
-                emptyUntilMillis[peer] = nowMillis + (long) ((1 - left) * 1000 / PULLS_PER_SECOND);
-            }
-        }
-
-        private Pulled judge(Rung rung, long nowMillis) {
-            if (pulled.contains(Want.exactly(rung.ref()))) {
-                return Pulled.AHEAD;
-            }
-            long lastTryMillis = Math.max(rung.arrivedMillis(), nowMillis - RETRY_MILLIS);
-            return emptyUntilMillis[rung.ref().creator()] >= lastTryMillis
-                    ? Pulled.NOT_FOR_WANT_OF_ALLOWANCE
-                    : Pulled.NOT_WITHOUT_EXCUSE;
         }
 
         private static boolean isRung(Sketch sketch) {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of a liar's events names a parent that everyone has dropped, so each must be pulled whole. A round trip takes longer than an event. */
 class RelicTest {
@@ -51,10 +53,10 @@ class RelicTest {
         assertThat(admitted).filteredOn(event -> event.creator() == LIAR).hasSizeGreaterThan(100);
     }
 
-    /** A lost packet would hold one up for a few rounds, however it was pulled. */
-    @Test
-    void noneIsAdmittedLateUnlessAPacketIsLost() {
-        run(0);
+    @ParameterizedTest
+    @ValueSource(doubles = {0, Sites.LOSS})
+    void noneIsAdmittedLate(double loss) {
+        run(loss);
 
         long highestRound = 0;
         var roundsLate = new ArrayList<Long>();

@@ -2,7 +2,6 @@ package coop.tidewater.node.core.gossip;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.node.core.chain.Chain;
-import coop.tidewater.node.core.edge.Pace;
 import coop.tidewater.node.core.edge.Tally.Mark;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
@@ -28,21 +27,17 @@ final class Gossip {
     /** A prime above any roster's size: every peer gets its turn, and neighbours in the list are far apart in time. */
     private static final int STATUS_STRIDE = 7_919;
 
-    /** All peers together may pull this much of the link, so 99 liars can take a third of it at most. */
-    private static final double SERVED_SHARE = 0.9;
-
-    private static final int SERVED_AT_ONCE_BYTES = 1 << 20;
     private static final int BRANCH_EVENTS = 7;
     private static final int EVENT_OVERHEAD_BYTES = 200;
 
     private final Context context;
     private final Roster roster;
-    private final Pace pace;
     private final Hashgraph graph;
     private final Tips tips;
     private final Chain chain;
     private final Uplink uplink;
     private final Relays relays;
+    private final Rations rations;
     private final LongSupplier signedRound;
 
     /** Peers whose status for this epoch has arrived. */
@@ -54,12 +49,12 @@ final class Gossip {
     Gossip(Epoch.Parts parts, Relays relays, LongSupplier signedRound) {
         this.context = parts.context();
         this.roster = parts.roster();
-        this.pace = parts.pace();
         this.graph = parts.graph();
         this.tips = parts.tips();
         this.chain = parts.chain();
         this.uplink = parts.outbox().uplink();
         this.relays = relays;
+        this.rations = new Rations(context, parts.pace(), roster.size());
         this.signedRound = signedRound;
         this.statusTurn = context.random().nextInt(roster.size());
     }
@@ -156,22 +151,16 @@ final class Gossip {
         }
     }
 
-    /** It counts as pulled, so asking for relays wins a liar nothing. Half of the allowance is kept for true pulls. */
     void relay(Event event) {
         for (int peer : relays.listenersOf(event.creator())) {
-            if (context.peers().isConnected(peer) && servableBytes(peer) > SERVED_AT_ONCE_BYTES / 2.0) {
+            if (context.peers().isConnected(peer) && rations.allowRelay(peer)) {
                 send(peer, event, false);
             }
         }
     }
 
-    private double servableBytes(int peer) {
-        double perSecond = SERVED_SHARE * pace.uplinkBytesPerSecond() / roster.size();
-        return context.peers().get(peer).servedBytes.refill(context.nowMillis(), perSecond, SERVED_AT_ONCE_BYTES);
-    }
-
     private boolean send(int peer, Event event, boolean isWhole) {
-        if (servableBytes(peer) <= 0) {
+        if (!rations.allowPull(peer)) {
             return false;
         }
         long bytes = EVENT_OVERHEAD_BYTES
@@ -181,7 +170,7 @@ final class Gossip {
         if ((event.round() < chain.certifiedRound() - 1 || isOnlooker(peer)) && !uplink.spare(bytes)) {
             return false;
         }
-        context.peers().get(peer).servedBytes.spend(bytes);
+        rations.spend(peer, bytes);
         context.effects().send(peer, isWhole ? Sketch.whole(event) : Sketch.bare(event));
         context.tally().add(Mark.EVENTS_SERVED);
         return true;
@@ -192,6 +181,7 @@ final class Gossip {
         List<Peer> seated = context.peers().seated();
         if (context.nowMillis() >= statusMillis) {
             statusMillis = context.nowMillis() + STATUS_MILLIS;
+            rations.adjust(uplink.isClogged());
             if (!seated.isEmpty()) {
                 statusTurn = (statusTurn + STATUS_STRIDE) % seated.size();
                 sendStatus(seated.get(statusTurn).id);

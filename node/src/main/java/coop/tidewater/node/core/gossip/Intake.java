@@ -18,13 +18,11 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, with all their parents, and forks only if needed. */
@@ -37,7 +35,6 @@ final class Intake {
 
     private static final int SWEEP_MILLIS = 1_000;
     private static final int RECONSIDER_MILLIS = 50;
-    private static final int DIVIDED_MILLIS = 1_000;
     /** How long a bare sketch may wait for a forker's event to come by itself. */
     private static final int HOPE_MILLIS = 400;
 
@@ -64,16 +61,13 @@ final class Intake {
     private final Repair repair;
     private final Budgets budgets;
     private final Pushes pushes;
+    private final Mismatches mismatches;
     private final Queue<Orphan> ready = new ArrayDeque<>();
 
     /** Names of events just below the floor, by slot, kept while catching up: bare sketches above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
-    /** Those whose bare sketches have failed to match since the last sweep. */
-    private final BitSet mismatchedCreators = new BitSet();
-
     private long sweptMillis;
-    private long dividedUntilMillis;
     private boolean lackedSponsor;
     private long reconsiderMillis = Long.MAX_VALUE;
     private long reconsideredMillis;
@@ -87,6 +81,7 @@ final class Intake {
         this.budgets = new Budgets(context, roster, pace, tips);
         this.orphans = new Orphans(roster.size());
         this.pushes = new Pushes(roster.size(), pace, graph, orphans);
+        this.mismatches = new Mismatches(context, roster, graph, tips);
         this.repair = new Repair(context, roster, pace, tips, orphans);
     }
 
@@ -298,14 +293,16 @@ final class Intake {
             }
         }
         if (orphan.gaps > 0) {
-            if (whole == null && willProbablyNotMatch(orphan)) {
+            if (whole == null && mismatches.isLikely(orphan)) {
                 await(Want.exactly(sketch.ref()), orphan);
             }
             return null;
         }
         Event event = whole != null ? whole : isNamed ? sketch.complete(parents) : null;
         if (event == null) {
-            mismatched(sketch.ref().creator());
+            if (mismatches.showADivision(sketch.ref().creator())) {
+                reconsiderWithin(0);
+            }
             await(Want.exactly(sketch.ref()), orphan);
         }
         return event;
@@ -314,55 +311,6 @@ final class Intake {
     private @Nullable Event likeliestIn(long slot) {
         EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
         return pushed == null ? graph.first(slot) : graph.find(pushed);
-    }
-
-    /**
-     * A fork divides the network only if its branches were shown to different nodes. If all hold the same one, bare sketches
-     * go on matching, and to pull them whole would cost every node a second copy of every event, for each forker that is caught.
-     */
-    private void mismatched(int creator) {
-        mismatchedCreators.set(creator);
-        if (mismatchedCreators.cardinality() > roster.tolerated()) {
-            mismatchedCreators.clear();
-            dividedUntilMillis = context.nowMillis() + DIVIDED_MILLIS;
-            reconsiderWithin(0);
-        }
-    }
-
-    /** Finding that out only once its parents are in would take a round trip for each layer. */
-    private boolean willProbablyNotMatch(Orphan bare) {
-        return namesARelic(bare.sketch) || hasLostAParent(bare) || (isDivided() && namesAForker(bare.sketch));
-    }
-
-    /** Not counted at the floor, or while the graph is behind: there it is usual, and the next blocks settle it. */
-    private boolean hasLostAParent(Orphan orphan) {
-        return orphan.oldestParentRound < graph.floor()
-                && orphan.round() > graph.floor()
-                && graph.highestRound() >= graph.floor() + graph.depth();
-    }
-
-    private boolean isDivided() {
-        return context.nowMillis() < dividedUntilMillis;
-    }
-
-    /** A parent older than an honest author names. Some nodes have dropped it, and must pull the event whole to learn its hash. */
-    private boolean namesARelic(Sketch sketch) {
-        long oldestRound = sketch.ref().round() - 1 - Author.oldestParentRounds(graph.depth());
-        for (int parent = 0; parent < sketch.parentCount(); parent++) {
-            long slot = sketch.parentSlot(parent);
-            if (Slot.roundOf(slot) < oldestRound
-                    && Slot.creatorOf(slot) != sketch.ref().creator()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean namesAForker(Sketch sketch) {
-        return tips.hasForkers()
-                && !tips.isForker(sketch.ref().creator())
-                && IntStream.range(0, sketch.parentCount())
-                        .anyMatch(parent -> tips.isForker(Slot.creatorOf(sketch.parentSlot(parent))));
     }
 
     /** Orphans that began to wait before a fork was known have asked for too little. */
@@ -381,7 +329,7 @@ final class Intake {
         if (isBare && orphan.awaited.contains(Want.exactly(orphan.sketch.ref()))) {
             return false;
         }
-        return (isBare && isDivided() && namesAForker(orphan.sketch))
+        return (isBare && mismatches.isAcrossTheDivision(orphan.sketch))
                 || orphan.awaited.stream()
                         .anyMatch(want ->
                                 (isBare || !want.isExact()) && tips.isForker(Slot.creatorOf(want.packedSlot())));
@@ -415,7 +363,7 @@ final class Intake {
     }
 
     private boolean isProbablyOnItsWay(long forkersSlot) {
-        return !isDivided()
+        return !mismatches.isDivided()
                 && context.nowMillis() - tips.caughtMillis(Slot.creatorOf(forkersSlot)) < FORKERS_GRACE_MILLIS / 2;
     }
 
@@ -456,7 +404,7 @@ final class Intake {
                 if (orphan.isOutOfTurn || wasOvertaken(orphan)) {
                     budgets.troubledBy(event.creator());
                 }
-                if (namesARelic(orphan.sketch)) {
+                if (mismatches.namesARelic(orphan)) {
                     tips.shun(event.creator(), context.nowMillis(), Tips.MAX_SHUN_MILLIS);
                 }
                 tips.admitted(event, context.nowMillis());
@@ -508,7 +456,7 @@ final class Intake {
 
     /** Or liars could send their sketches early, and hold back the lowest until the floor had passed the parents. */
     private void pullWhatLostAParent() {
-        for (Orphan orphan : orphans.where(this::hasLostAParent)) {
+        for (Orphan orphan : orphans.where(mismatches::hasLostAParent)) {
             Want whole = Want.exactly(orphan.sketch.ref());
             if (orphan.sketch.wholeEvent() == null && orphan.gaps > 0 && !orphan.awaited.contains(whole)) {
                 await(whole, orphan);
@@ -536,7 +484,7 @@ final class Intake {
         long now = context.nowMillis();
         if (now - sweptMillis >= SWEEP_MILLIS) {
             sweptMillis = now;
-            mismatchedCreators.clear();
+            mismatches.forget();
             orphans.where(orphan -> orphan.bringer != Orphan.FROM_LOG
                             && now - orphan.arrivedMillis > maxWaitMillis(orphan)
                             && repair.dependentsOf(orphan.sketch.ref())

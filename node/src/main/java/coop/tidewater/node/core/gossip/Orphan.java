@@ -19,6 +19,9 @@ final class Orphan {
     final long arrivedMillis;
     final long oldestParentRound;
 
+    /** Of the parents by other creators. */
+    final long oldestOtherParentRound;
+
     /** It was not pushed by its creator, in order and at the honest pace. */
     boolean isOutOfTurn;
 
@@ -40,15 +43,17 @@ final class Orphan {
         this.sketch = sketch;
         this.bringer = bringer;
         this.arrivedMillis = arrivedMillis;
-        this.oldestParentRound = oldestParentRoundOf(sketch);
-    }
-
-    private static long oldestParentRoundOf(Sketch sketch) {
         long oldest = sketch.ref().round();
+        long oldestOther = oldest;
         for (int parent = 0; parent < sketch.parentCount(); parent++) {
-            oldest = Math.min(oldest, Slot.roundOf(sketch.parentSlot(parent)));
+            long slot = sketch.parentSlot(parent);
+            oldest = Math.min(oldest, Slot.roundOf(slot));
+            if (Slot.creatorOf(slot) != sketch.ref().creator()) {
+                oldestOther = Math.min(oldestOther, Slot.roundOf(slot));
+            }
         }
-        return oldest;
+        this.oldestParentRound = oldest;
+        this.oldestOtherParentRound = oldestOther;
     }
 
     long round() {

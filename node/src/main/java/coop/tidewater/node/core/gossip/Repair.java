@@ -356,7 +356,7 @@ final class Repair {
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
         boolean isLongShot = isProbe || gap.pulls >= HOPEFUL_PULLS;
-        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, isLongShot);
+        List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, reserveFor(gap, isLongShot));
         visits.spend((double) holders.cardinality() / CANDIDATES);
         gap.wasThrottled = chosen.isEmpty();
         if (chosen.isEmpty()) {
@@ -379,6 +379,17 @@ final class Repair {
         return isProbe
                 ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
                 : Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
+    }
+
+    /**
+     * How many pulls a peer must have left to be asked. A long shot nearly always finds nothing, and a liar can claim any number of
+     * events that no orphan waits for, so both get only what other pulls leave over.
+     */
+    private int reserveFor(Gap gap, boolean isLongShot) {
+        if (isLongShot) {
+            return pullsAtOnce / 2;
+        }
+        return gap.dependents.isEmpty() ? 1 + pullsAtOnce / 4 : 1;
     }
 
     private BitSet oneOf(BitSet holders) {
@@ -415,7 +426,7 @@ final class Repair {
     }
 
     /** At first the promptest of a few; later any, so that a near liar cannot hold the event back for ever. */
-    private List<Peer> choose(BitSet holders, int count, boolean preferNear, boolean isLongShot) {
+    private List<Peer> choose(BitSet holders, int count, boolean preferNear, int reserve) {
         var candidates = new ArrayList<Peer>();
         holders.stream()
                 .mapToObj(context.peers()::get)
@@ -424,8 +435,6 @@ final class Repair {
         if (candidates.isEmpty()) {
             candidates.addAll(context.peers().seated());
         }
-        // A long shot nearly always finds nothing, so it gets only what other pulls leave over.
-        int reserve = isLongShot ? pullsAtOnce / 2 : 1;
         candidates.removeIf(peer -> peer.pulls.refill(context.nowMillis(), pullsPerSecond, pullsAtOnce) < reserve);
         int drawn = Math.min(candidates.size(), preferNear ? CANDIDATES : count);
         for (int i = 0; i < drawn; i++) {

@@ -27,6 +27,9 @@ public final class Uplink {
 
     private static final int MAX_QUEUE_MILLIS = 250;
 
+    /** No peer is taken to be farther than this, or liars could hide a queue by always answering late. */
+    private static final int FARTHEST_MILLIS = 750;
+
     /** A node lags when no round trip, to any peer, has been shorter than the first of these during the second. */
     private static final int LAGGING_ROUND_TRIP_MILLIS = 300;
 
@@ -87,7 +90,8 @@ public final class Uplink {
     }
 
     public void sawEcho(int peer, long roundTripMillis) {
-        if (roundTripMillis < context.peers().get(peer).roundTripMillis() + MAX_QUEUE_MILLIS) {
+        if (roundTripMillis
+                < Math.min(FARTHEST_MILLIS, context.peers().get(peer).roundTripMillis()) + MAX_QUEUE_MILLIS) {
             unqueuedMillis = context.nowMillis();
         }
         if (roundTripMillis < LAGGING_ROUND_TRIP_MILLIS) {
@@ -101,9 +105,13 @@ public final class Uplink {
         return context.nowMillis() - promptMillis > LAGGING_MILLIS;
     }
 
+    public boolean isClogged() {
+        return context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
+    }
+
     public void sawOwnEvents(boolean areLate) {
-        boolean isClogged = context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
-        health = Math.clamp(areLate || isClogged ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
+        health =
+                Math.clamp(areLate || isClogged() ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
     }
 
     /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
