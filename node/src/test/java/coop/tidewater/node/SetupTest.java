@@ -92,6 +92,13 @@ class SetupTest {
     }
 
     @Test
+    void aFolderWithEventsButNoOwner() throws IOException {
+        Files.createDirectories(node.data().resolve("events"));
+        Files.delete(node.data().resolve("owner"));
+        assertRefused("no owner file");
+    }
+
+    @Test
     void aFolderOfAnotherNetwork() {
         assertThatThrownBy(() -> DataFolder.open(node.data(), Hash.ZERO, 0))
                 .hasMessageContaining("belongs to node 0 of network " + network.genesis.hash());

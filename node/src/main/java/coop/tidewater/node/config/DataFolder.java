@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 public final class DataFolder implements Closeable {
     private static final String LOCK = "lock";
     private static final String OWNER = "owner";
+    private static final String EVENTS = "events";
     private static final String RULES = "rules";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
@@ -43,7 +44,7 @@ public final class DataFolder implements Closeable {
      * signed something, and so must wait for a running network.
      */
     public static void found(Path folder, Hash network, int id) throws IOException {
-        if (Files.exists(folder.resolve(OWNER))) {
+        if (isClaimed(folder)) {
             throw new SetupException(folder + " is already a node's data folder");
         }
         try (DataFolder data = open(folder, network, id)) {
@@ -68,7 +69,7 @@ public final class DataFolder implements Closeable {
 
     /** Whether it is some node's already. Opening any other makes it so. */
     public static boolean isClaimed(Path folder) {
-        return Files.exists(folder.resolve(OWNER));
+        return Files.exists(folder.resolve(OWNER)) || Files.exists(folder.resolve(EVENTS));
     }
 
     /** Whether a node is running on it. */
@@ -95,10 +96,15 @@ public final class DataFolder implements Closeable {
     }
 
     private void claim(String owner) throws IOException {
-        if (!has(OWNER)) {
+        if (!isClaimed(folder)) {
             write(RULES, Rules.VERSION + "\n");
             write(OWNER, owner + "\n");
             FolderDisk.syncFolder(folder.resolve(".."));
+        }
+        // Another node's log holds some of this one's events, and would pass for the last that it signed.
+        if (!has(OWNER)) {
+            throw new SetupException("the data folder " + folder
+                    + " has events but no owner file: put that file back, or start with an empty folder");
         }
         String found = read(OWNER);
         if (!found.equals(owner)) {
@@ -112,7 +118,7 @@ public final class DataFolder implements Closeable {
     }
 
     public Path events() {
-        return folder.resolve("events");
+        return folder.resolve(EVENTS);
     }
 
     public Path ledger() {
