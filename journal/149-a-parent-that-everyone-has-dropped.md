@@ -26,7 +26,7 @@ It is still only shunned: the event is valid, and is taken if another needs it.
 - The first mend spared self-parents, since an honest node that was away names an old one. Seven liars of 22 stacked witnesses that each claimed a dropped self-parent, and rounds fell
   from 4.3 a second to 1.1; among 64 nodes, from 3.4 to 0.3. Now a waiting sketch is pulled whole as soon as the floor has passed *any* parent, unless the node's own graph is behind (`RelicLadderTest`).
 
-**What is left.** That stack still costs: 2.6 rounds a second at 22 nodes and 1.5 at 64 (one seed each; not run at 300). And a liar can use up what a node may ask of it, by naming a long chain that does not exist. A few of its own events are then pulled late: 2 of 27 in one run.
+**What is left.** That stack still costs: 2.6 rounds a second at 22 nodes and 1.5 at 64 (one seed each; not run at 300). A liar could also use up what a node may ask of it, by naming a long chain that does not exist: mended in [242](242-rations-for-the-link-that-is-there.md).
 
 **Wrong guess:** that the smaller depth was the cause, and that the choice was between this stall and a slower return. `crashes` at a depth of 10 has p99 3,839 ms for 3,779, and the paused nodes
 sign again in the same eight seconds or so: fetching the blocks takes six of them, and the rounds pass meanwhile.

@@ -18,7 +18,7 @@ approving a proposal that had lapsed.
 
 **Is the node at fault?** It serves pulls at a share of the link that it was told it has, not of the one that it has. But on a real
 node the excess waits on the puller's own connection, up to that limit. The simulator's one queue for all peers is harsher, and
-stays. That a real node's other peers fare better was reasoned, not measured.
+stays. That a real node's other peers fare better was reasoned, not measured. (It was at fault: [242](242-rations-for-the-link-that-is-there.md).)
 
 **The cost of a seed.** `./commons sim --seeds 600 --first-seed 200000` on 8 cores that others were using, so only CPU time counts:
 
