@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,32 @@ class ScanTest {
                 store.write(List.of(records(keys, 1)));
                 assertThat(scan(store, 1)).isEqualTo(keys);
             }
+        }
+    }
+
+    @Test
+    void deletedRecordsAreNotVisitedEvenIfTheyFilledWholePieces() {
+        LongPredicate isDeleted = key -> key == 0 || (key >= 30_000 && key < 100_000) || key >= 290_000;
+        var deletions = new Run.Builder(Table.ACCOUNTS);
+        Arrays.stream(MANY).filter(isDeleted).forEach(key -> deletions.add(key, new byte[0]));
+        try (Store store = RocksStore.open(folder)) {
+            store.write(List.of(records(MANY, 0)));
+            store.write(List.of(deletions.build()));
+
+            assertThat(scan(store, 0))
+                    .isEqualTo(Arrays.stream(MANY).filter(isDeleted.negate()).toArray());
+        }
+    }
+
+    /** It must neither pass for a short table, nor for damage, for which a node would set its ledger aside. */
+    @Test
+    void closingTheStoreUnderItsReadersFailsTheScan() {
+        try (Store store = RocksStore.open(folder)) {
+            store.write(List.of(records(MANY, 0)));
+
+            assertThatThrownBy(() -> store.scan(Table.ACCOUNTS, _ -> store.close()))
+                    .isInstanceOfSatisfying(
+                            StoreException.class, e -> assertThat(e.isDamage()).isFalse());
         }
     }
 
