@@ -56,7 +56,7 @@ waited for a core twice as long as they ran. That four nodes short of processor 
 |---|---|
 | 1,200 scans against a sorted map: gaps, borders of pieces, deletions, old versions, reopening | all equal. A key within 32,768 below zero would make a scan endless; no table has a negative one |
 | 120 scans raced by a close or an interrupt | each was whole, or failed with "the ledger is closed" |
-| 225 openings with a file changed, cut, swapped or deleted | 222 were reported as damage. In 3, `CURRENT` named a manifest that did not exist: a clear error, but the node would not repair that by itself |
+| 225 openings with a file changed, cut, swapped or deleted | 222 were reported as damage. In 3, `CURRENT` named a manifest that did not exist: a clear error, but not one that a node repairs. It now counts as damage |
 | 20 nodes sent SIGTERM while their readers ran | each ended within 0.3 s; the next start was at the same block |
 | `bench`, 4 nodes, 1,500 actions a second: one killed 8 times while its readers ran; 6 times a bit was then flipped, or an account deleted or replaced | it noticed each, fetched, and served within 18 s. 586,254 of 586,254 receipted, every promise kept |
 | `bench`, 3,000 a second on 4 full cores: one killed or its power cut 44 times, in bursts 16 s apart | 870,705 of 870,705, every promise kept. It never served between the bursts, and took 29 s after the last |

@@ -100,6 +100,16 @@ class ScanTest {
         }
     }
 
+    @Test
+    void soIsAManifestThatIsMissing() throws IOException {
+        RocksStore.open(folder).close();
+        Files.writeString(folder.resolve("CURRENT"), "MANIFEST-999999\n");
+
+        assertThatThrownBy(() -> RocksStore.open(folder))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+    }
+
     private Store foundedFrom(FoundingFiles founding) {
         RocksStore store = RocksStore.open(folder.resolve("store"));
         store.foundFrom(founding);

@@ -77,9 +77,24 @@ public final class RocksStore implements Store {
             NativeLibraryLoader.getInstance()
                     .loadLibrary(folder.toAbsolutePath().toString());
             RocksDB.loadLibrary();
+            requireItsManifest(folder);
             return new RocksStore(folder);
         } catch (IOException | RocksDBException e) {
             throw new StoreException("cannot open the ledger in " + folder, e);
+        }
+    }
+
+    /** RocksDB reports this one kind of damage as it does a disk that fails. */
+    private static void requireItsManifest(Path folder) throws IOException {
+        Path current = folder.resolve("CURRENT");
+        if (Files.exists(current)) {
+            String named =
+                    Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+            try (Stream<Path> files = Files.list(folder)) {
+                if (files.noneMatch(file -> file.getFileName().toString().equals(named))) {
+                    throw StoreException.damaged(current + " names a manifest that is not there");
+                }
+            }
         }
     }
 

@@ -3,8 +3,8 @@
  *
  * <pre>
  * Own events         Gate, Author, Tips, Gossip
- * Peers' events      Intake, Orphans, Orphan, EarlySketches
- * Missing events     Repair, Relays
+ * Peers' events      Intake, Orphans, Orphan, Mismatches, EarlySketches
+ * Missing events     Repair, Relays, Rations
  * Their signatures   Vouching, Cases
  * Liars              Budgets, Pushes, Forkers
  * </pre>
