@@ -15,7 +15,9 @@ a twenty-eighth of the 200, and together that is nearly three times the real lin
 | **Cut them, and what a peer may save up, while the link is clogged and much is being served** | The seed serves 261,006, and ends after 15 simulated seconds. |
 
 A link counts as clogged when no status, to any peer, has come back without queueing for 600 ms. Liars cannot make an echo early. They can make all theirs late, so that a queue
-looks like distance; so no peer is taken to be more than 750 ms away.
+looks like distance; so round trips that all take over a second count too.
+
+**What failed.** At first (`5c7ba4c`) that second rule also lowered `Uplink`'s health. Ten honest nodes 600 ms apart, with no queue, then took no parcels: 2,262 receipts in 40 s for 3,054. It now steers only the rations.
 
 `ThinLinksTest` has ten nodes on 20 Mbit/s, three of them flooding from second 3 to 30. Rounds in those 27 s: **3 without the cut, and 123 with it.** `peak` at 300 nodes is the same run as before, to the millisecond.
 

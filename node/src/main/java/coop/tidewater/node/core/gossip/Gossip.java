@@ -181,7 +181,7 @@ final class Gossip {
         List<Peer> seated = context.peers().seated();
         if (context.nowMillis() >= statusMillis) {
             statusMillis = context.nowMillis() + STATUS_MILLIS;
-            rations.adjust(uplink.isClogged());
+            rations.adjust(uplink.mayBeClogged());
             if (!seated.isEmpty()) {
                 statusTurn = (statusTurn + STATUS_STRIDE) % seated.size();
                 sendStatus(seated.get(statusTurn).id);

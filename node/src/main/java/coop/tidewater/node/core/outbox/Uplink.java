@@ -27,8 +27,8 @@ public final class Uplink {
 
     private static final int MAX_QUEUE_MILLIS = 250;
 
-    /** No peer is taken to be farther than this, or liars could hide a queue by always answering late. */
-    private static final int FARTHEST_MILLIS = 750;
+    /** Liars that always answer late can make a queue look like distance, but no longer one than this. */
+    private static final int FARTHEST_MILLIS = 1_000;
 
     /** A node lags when no round trip, to any peer, has been shorter than the first of these during the second. */
     private static final int LAGGING_ROUND_TRIP_MILLIS = 300;
@@ -75,6 +75,7 @@ public final class Uplink {
     private double health = 1;
     private long unqueuedMillis;
     private long promptMillis;
+    private long withinReachMillis;
 
     Uplink(Context context) {
         this.context = context;
@@ -90,12 +91,14 @@ public final class Uplink {
     }
 
     public void sawEcho(int peer, long roundTripMillis) {
-        if (roundTripMillis
-                < Math.min(FARTHEST_MILLIS, context.peers().get(peer).roundTripMillis()) + MAX_QUEUE_MILLIS) {
+        if (roundTripMillis < context.peers().get(peer).roundTripMillis() + MAX_QUEUE_MILLIS) {
             unqueuedMillis = context.nowMillis();
         }
         if (roundTripMillis < LAGGING_ROUND_TRIP_MILLIS) {
             promptMillis = context.nowMillis();
+        }
+        if (roundTripMillis < FARTHEST_MILLIS) {
+            withinReachMillis = context.nowMillis();
         }
         context.peers().sawRoundTrip(peer, roundTripMillis);
     }
@@ -105,8 +108,13 @@ public final class Uplink {
         return context.nowMillis() - promptMillis > LAGGING_MILLIS;
     }
 
-    public boolean isClogged() {
+    private boolean isClogged() {
         return context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
+    }
+
+    /** No liar can hide this, but it is also true of a node that is only very far from everyone. */
+    public boolean mayBeClogged() {
+        return isClogged() || context.nowMillis() - withinReachMillis > CLOGGED_MILLIS;
     }
 
     public void sawOwnEvents(boolean areLate) {
