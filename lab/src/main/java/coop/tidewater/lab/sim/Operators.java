@@ -71,7 +71,8 @@ final class Operators {
         Change change = switch (motion.kind()) {
             case ADMIT -> new Change.Admit(candidate);
             case REMOVE -> new Change.Remove(motion.node());
-            case NEW_KEYS -> new Change.Replace(candidate);
+            // A node that forked on an undeclared old disk has lost its seat meanwhile.
+            case NEW_KEYS -> isSeated ? new Change.Replace(candidate) : new Change.Admit(candidate);
         };
         if (isOver) {
             motions.remove();

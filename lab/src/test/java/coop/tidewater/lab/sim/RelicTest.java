@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,12 +27,18 @@ class RelicTest {
     private static final int LIAR = 6;
     private static final int DEPTH = 8;
     private static final int PROMPT_MILLIS = 5;
+    private static final int ROUND_TRIP_MILLIS = Sites.roundTripMillis(OBSERVER, LIAR);
 
     /** What the observer took into its graph in the lie's second half. */
     private final List<Event> admitted = new ArrayList<>();
 
     private final Map<Want, Long> unpulledSinceMillis = new HashMap<>();
     private final List<Long> millisUntilPulled = new ArrayList<>();
+
+    private final Map<Want, Long> pulledMillis = new HashMap<>();
+    private final Map<EventRef, Long> resentMillis = new HashMap<>();
+    private final TreeMap<Long, Long> highestRoundByMillis = new TreeMap<>(Map.of(0L, 0L));
+    private final List<Long> roundsLate = new ArrayList<>();
 
     private void run(double loss) {
         Result result = new Script(7)
@@ -53,19 +60,15 @@ class RelicTest {
         assertThat(admitted).filteredOn(event -> event.creator() == LIAR).hasSizeGreaterThan(100);
     }
 
+    /** The rounds that pass while a lost packet is sent again are not the node's doing, and only those are not counted. */
     @ParameterizedTest
     @ValueSource(doubles = {0, Sites.LOSS})
     void noneIsAdmittedLate(double loss) {
         run(loss);
 
-        long highestRound = 0;
-        var roundsLate = new ArrayList<Long>();
-        for (Event event : admitted) {
-            highestRound = Math.max(highestRound, event.round());
-            if (event.creator() == LIAR) {
-                roundsLate.add(highestRound - event.round());
-            }
-        }
+        assertThat(resentMillis.values())
+                .filteredOn(millis -> millis > 0)
+                .hasSizeLessThanOrEqualTo(loss > 0 ? roundsLate.size() / 5 : 0);
         assertThat(roundsLate).hasSizeGreaterThan(100).allMatch(late -> late <= DEPTH / 2);
     }
 
@@ -90,8 +93,16 @@ class RelicTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            if (peer == LIAR && message instanceof Sketch sketch && sketch.wholeEvent() == null) {
-                unpulledSinceMillis.put(Want.exactly(sketch.ref()), observer.nowMillis());
+            if (peer == LIAR && message instanceof Sketch sketch) {
+                Want whole = Want.exactly(sketch.ref());
+                if (sketch.wholeEvent() == null) {
+                    unpulledSinceMillis.put(whole, observer.nowMillis());
+                    long ageMillis =
+                            observer.wallMillis() - sketch.signed().header().timeMillis();
+                    crossed(sketch.ref(), ageMillis - ROUND_TRIP_MILLIS / 2);
+                } else if (pulledMillis.containsKey(whole)) {
+                    crossed(sketch.ref(), observer.nowMillis() - pulledMillis.get(whole) - ROUND_TRIP_MILLIS);
+                }
             }
             replica.pass(peer, message);
         }
@@ -99,6 +110,7 @@ class RelicTest {
         @Override
         public void outgoing(int peer, Message message, Channel links) {
             if (message instanceof Message.Pull pull) {
+                pull.wants().forEach(want -> pulledMillis.putIfAbsent(want, observer.nowMillis()));
                 pull.wants().stream()
                         .map(unpulledSinceMillis::remove)
                         .filter(Objects::nonNull)
@@ -110,6 +122,19 @@ class RelicTest {
         @Override
         public void logged(Event event) {
             admitted.add(event);
+            long nowMillis = observer.nowMillis();
+            highestRoundByMillis.put(
+                    nowMillis,
+                    Math.max(event.round(), highestRoundByMillis.lastEntry().getValue()));
+            if (event.creator() == LIAR) {
+                long unhinderedMillis = nowMillis - resentMillis.getOrDefault(event.ref(), 0L);
+                roundsLate.add(highestRoundByMillis.floorEntry(unhinderedMillis).getValue() - event.round());
+            }
+        }
+
+        /** Nothing but a loss holds a message up for a whole round trip more. */
+        private void crossed(EventRef event, long overdueMillis) {
+            resentMillis.merge(event, overdueMillis > ROUND_TRIP_MILLIS ? overdueMillis : 0, Long::sum);
         }
     }
 }

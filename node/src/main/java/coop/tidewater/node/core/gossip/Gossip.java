@@ -13,7 +13,9 @@ import coop.tidewater.node.core.shared.Peer;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Tells peers what this node has: its own events, its tips, and whatever they ask for. */
 final class Gossip {
     private static final int STATUS_MILLIS = 100;
-
-    /** A prime above any roster's size: every peer gets its turn, and neighbours in the list are far apart in time. */
-    private static final int STATUS_STRIDE = 7_919;
 
     private static final int BRANCH_EVENTS = 7;
     private static final int EVENT_OVERHEAD_BYTES = 200;
@@ -43,8 +42,10 @@ final class Gossip {
     /** Peers whose status for this epoch has arrived. */
     private final BitSet heard = new BitSet();
 
+    /** Those whose turn for a status is still to come. */
+    private final List<Peer> statusTurns = new ArrayList<>();
+
     private long statusMillis;
-    private int statusTurn;
 
     Gossip(Epoch.Parts parts, Relays relays, LongSupplier signedRound) {
         this.context = parts.context();
@@ -54,9 +55,8 @@ final class Gossip {
         this.chain = parts.chain();
         this.uplink = parts.outbox().uplink();
         this.relays = relays;
-        this.rations = new Rations(context, parts.pace(), roster.size());
+        this.rations = new Rations(context, uplink, parts.pace(), roster.size());
         this.signedRound = signedRound;
-        this.statusTurn = context.random().nextInt(roster.size());
     }
 
     /** Peers that the round waits for go first, and of those the farthest, so that the upload and the journey overlap. */
@@ -178,15 +178,23 @@ final class Gossip {
 
     /** Sends the next peer its status, if that is due. */
     long tick() {
-        List<Peer> seated = context.peers().seated();
         if (context.nowMillis() >= statusMillis) {
             statusMillis = context.nowMillis() + STATUS_MILLIS;
-            rations.adjust(uplink.mayBeClogged());
-            if (!seated.isEmpty()) {
-                statusTurn = (statusTurn + STATUS_STRIDE) % seated.size();
-                sendStatus(seated.get(statusTurn).id);
-            }
+            rations.adjust();
+            sendNextStatus();
         }
         return statusMillis;
+    }
+
+    /** The order is drawn anew each time round. Liars that could line up in it would fake a clog, by keeping their echoes back. */
+    private void sendNextStatus() {
+        statusTurns.removeIf(peer -> !peer.isConnected());
+        if (statusTurns.isEmpty()) {
+            statusTurns.addAll(context.peers().seated());
+            Collections.shuffle(statusTurns, context.random());
+        }
+        if (!statusTurns.isEmpty()) {
+            sendStatus(statusTurns.removeLast().id);
+        }
     }
 }

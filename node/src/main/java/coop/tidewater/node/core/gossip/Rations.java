@@ -1,6 +1,7 @@
 package coop.tidewater.node.core.gossip;
 
 import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.node.core.outbox.Uplink;
 import coop.tidewater.node.core.shared.Context;
 import coop.tidewater.node.core.shared.Rate;
 
@@ -12,10 +13,18 @@ final class Rations {
     /** All peers together may pull this much of the link, so 99 liars can take a third of it at most. */
     private static final double FULL_SHARE = 0.9;
 
-    /** The clog may be somebody else's doing, and repair must go on. */
     private static final double MIN_SHARE = 0.02;
 
-    /** Liars can take this much of the link however small the rations are. If no more is served, a cut is of no use. */
+    /**
+     * The clog may be somebody else's doing, and repair must go on. So the rations together never fall below this many times the
+     * payload that has lately come in, which is enough for peers to whom liars show nothing.
+     */
+    private static final int MIN_TIMES_PAYLOAD = 3;
+
+    /** For each status. The payload must be remembered through the stall that a clog brings. */
+    private static final double PAYLOAD_MEMORY = 0.99;
+
+    /** Liars can take this much of the link however small the share is. If no more is served, a cut is of no use. */
     private static final double HARMLESS_SHARE = MIN_SHARE / 3;
 
     private static final double CUT_WHEN_CLOGGED = 0.8;
@@ -29,13 +38,16 @@ final class Rations {
     private static final int LEAST_SAVED_BYTES = 128 << 10;
 
     private final Context context;
+    private final Uplink uplink;
     private final long linkBytesPerSecond;
     private final int seats;
     private final Rate servedBytes = new Rate();
     private double share = FULL_SHARE;
+    private double payloadBytesPerSecond;
 
-    Rations(Context context, Pace pace, int seats) {
+    Rations(Context context, Uplink uplink, Pace pace, int seats) {
         this.context = context;
+        this.uplink = uplink;
         this.linkBytesPerSecond = pace.uplinkBytesPerSecond();
         this.seats = seats;
     }
@@ -50,7 +62,8 @@ final class Rations {
     }
 
     private double leftBytes(int peer) {
-        double perSecond = share * linkBytesPerSecond / seats;
+        double neededShare = MIN_TIMES_PAYLOAD * payloadBytesPerSecond / linkBytesPerSecond;
+        double perSecond = Math.clamp(neededShare, share, FULL_SHARE) * linkBytesPerSecond / seats;
         return context.peers().get(peer).servedBytes.refill(context.nowMillis(), perSecond, savedBytes());
     }
 
@@ -64,8 +77,9 @@ final class Rations {
     }
 
     /** To be called with each status, since it is their echoes that show a clog. */
-    void adjust(boolean isClogged) {
-        if (!isClogged) {
+    void adjust() {
+        payloadBytesPerSecond = Math.max(uplink.networkBytesPerSecond(), PAYLOAD_MEMORY * payloadBytesPerSecond);
+        if (!uplink.mayBeClogged()) {
             share = Math.min(FULL_SHARE, share + GAIN_WHEN_CLEAR);
         } else if (servedBytes.perSecond(context.nowMillis()) > HARMLESS_SHARE * linkBytesPerSecond) {
             share = Math.max(MIN_SHARE, share * CUT_WHEN_CLOGGED);

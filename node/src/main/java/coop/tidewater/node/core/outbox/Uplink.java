@@ -25,6 +25,9 @@ public final class Uplink {
      */
     private static final int CLOGGED_MILLIS = 600;
 
+    /** Ten statuses in a row. A third that keeps its echoes back seldom gets so many by chance. */
+    private static final int LONG_CLOGGED_MILLIS = 1_000;
+
     private static final int MAX_QUEUE_MILLIS = 250;
 
     /** Liars that always answer late can make a queue look like distance, but no longer one than this. */
@@ -108,18 +111,14 @@ public final class Uplink {
         return context.nowMillis() - promptMillis > LAGGING_MILLIS;
     }
 
-    private boolean isClogged() {
-        return context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
-    }
-
     /** No liar can hide this, but it is also true of a node that is only very far from everyone. */
     public boolean mayBeClogged() {
-        return isClogged() || context.nowMillis() - withinReachMillis > CLOGGED_MILLIS;
+        return context.nowMillis() - Math.min(unqueuedMillis, withinReachMillis) > LONG_CLOGGED_MILLIS;
     }
 
     public void sawOwnEvents(boolean areLate) {
-        health =
-                Math.clamp(areLate || isClogged() ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
+        boolean isClogged = context.nowMillis() - unqueuedMillis > CLOGGED_MILLIS;
+        health = Math.clamp(areLate || isClogged ? health * CUT_WHEN_LATE : health + GAIN_WHEN_ON_TIME, MIN_HEALTH, 1);
     }
 
     /** What the next event may carry. Its last item may overdraw this, so that a long post gets through. */
@@ -137,6 +136,11 @@ public final class Uplink {
 
     void sawPayload(long bytes) {
         networkBytes.add(context.nowMillis(), bytes);
+    }
+
+    /** The payload of all nodes' events together. */
+    public double networkBytesPerSecond() {
+        return networkBytes.perSecond(context.nowMillis());
     }
 
     void spend(long bytes) {
@@ -177,7 +181,7 @@ public final class Uplink {
 
     /** How much of its link the mean author's payload takes. Nodes that are coming back listen, but carry nothing. */
     private double meanShare() {
-        return listenersPerAuthor * networkBytes.perSecond(context.nowMillis()) / linkBytesPerSecond;
+        return listenersPerAuthor * networkBytesPerSecond() / linkBytesPerSecond;
     }
 
     long comfortableBytesPerEvent() {
