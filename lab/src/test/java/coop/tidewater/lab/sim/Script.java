@@ -17,11 +17,11 @@ import java.util.function.IntUnaryOperator;
 final class Script {
     private static final String WORKLOAD = """
             {"name": "script", "seed": 1, "members": 40, "spaces": 4, "coops": 4, "coop_skew": 0, "state_gb": 0,
-             "mix": {"transfer": 0.8, "post": 0.2}, "senders": 40, "post_bytes": %s,
+             "mix": %s, "senders": 40, "post_bytes": %s,
              "zipf": {"senders": 0, "recipients": 0, "spaces": 0, "entry_nodes": 0}, "home_share": 0,
              "reads_per_action": 0, "old_reads": 0, "confirm": 0.1, "hostile": {},
              "retry": {"after": 2, "fanout": 2, "give_up": 3600},
-             "phases": [{"seconds": %s, "rate": 50}], "batches": [], "faults": []}
+             "phases": [{"seconds": %s, "rate": %s}], "batches": [], "faults": []}
             """;
 
     private final int nodes;
@@ -29,6 +29,9 @@ final class Script {
     private final List<Plan.Spell> spells = new ArrayList<>();
 
     private final List<Membership.Motion> motions = new ArrayList<>();
+    private String mix = "{\"transfer\": 0.8, \"post\": 0.2}";
+    private int actionsPerSecond = 50;
+    private boolean hasRealLedgers = true;
     private String postBytes = "{\"median\": 120, \"p99\": 1100}";
     private IntFunction<Rules> rules = Rules::standard;
     private Genesis.Discipline discipline = Genesis.Discipline.STANDARD;
@@ -61,6 +64,14 @@ final class Script {
         return this;
     }
 
+    /** About 5 MB of posts a second. Real ledgers would not fit in memory, so the nodes get stand-ins. */
+    Script withHeavyLoad() {
+        mix = "{\"transfer\": 0.1, \"post\": 0.9}";
+        actionsPerSecond = 400;
+        hasRealLedgers = false;
+        return withLongPosts();
+    }
+
     Script withoutSuspension() {
         discipline = Genesis.Discipline.OFF;
         return this;
@@ -76,7 +87,8 @@ final class Script {
     }
 
     Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
-        var population = new Population(Workload.parse(WORKLOAD.formatted(postBytes, seconds)), nodes);
+        var population =
+                new Population(Workload.parse(WORKLOAD.formatted(mix, postBytes, seconds, actionsPerSecond)), nodes);
         var plan = new Plan(
                 seed,
                 population,
@@ -84,7 +96,7 @@ final class Script {
                 Pace::standard,
                 Topology.TARGET,
                 Costs.TARGET,
-                true,
+                hasRealLedgers,
                 0,
                 spells,
                 0,
