@@ -51,7 +51,8 @@ public final class VolatileDisk {
         var disk = new VolatileDisk(Path.of(words[1]), Path.of(words[2]), Path.of(words[3]));
         switch (words[0]) {
             case "sync-all" -> disk.syncAll();
-            case "lose-power" -> System.out.println(disk.losePower().values().stream().reduce(0L, Long::sum));
+            case "lose-power" ->
+                System.out.println(disk.losePower().values().stream().reduce(0L, Long::sum));
             default -> throw new IllegalArgumentException("there is no command called " + words[0]);
         }
     }
