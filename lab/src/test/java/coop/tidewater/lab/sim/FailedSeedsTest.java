@@ -56,4 +56,9 @@ class FailedSeedsTest {
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.EVENTS_SERVED)).isLessThan(500_000);
     }
+
+    @Test
+    void seed6037590InAStandstillTheOnlyKnownHolderHasDroppedTheEvents() {
+        passes(6_037_590);
+    }
 }

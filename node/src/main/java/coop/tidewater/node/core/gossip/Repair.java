@@ -80,10 +80,17 @@ final class Repair {
     /** A gap that only shunned peers want closed waits this long for each gap that its opener has open. */
     private static final int IDLE_MILLIS_PER_GAP = 10;
 
+    /**
+     * While rounds pass, the floor closes a gap long before this. In a standstill nothing does, and its known holders may all be
+     * faulty: the first to bring an event hides that others hold it too. So from then on every other pull goes to anyone.
+     */
+    private static final int STRANDED_MILLIS = 10_000;
+
     /** A missing event. */
     private static final class Gap {
         final Want want;
         final int opener;
+        final long missedSinceMillis;
         final List<Orphan> dependents = new ArrayList<>();
 
         /** Peers that should hold it, having brought a child of it or listed it as a tip. */
@@ -98,8 +105,9 @@ final class Repair {
         boolean isIdle;
         boolean isOpen = true;
 
-        Gap(Want want, int opener, long dueMillis) {
+        Gap(Want want, int opener, long missedSinceMillis, long dueMillis) {
             this.opener = opener;
+            this.missedSinceMillis = missedSinceMillis;
             this.want = want;
             this.dueMillis = dueMillis;
         }
@@ -189,7 +197,7 @@ final class Repair {
     private Gap schedule(Want want, int opener, long waitMillis) {
         long now = context.nowMillis();
         Gap old = remove(want);
-        var gap = new Gap(want, opener, now + waitMillis);
+        var gap = new Gap(want, opener, old == null ? now : old.missedSinceMillis, now + waitMillis);
         if (old != null) {
             gap.dependents.addAll(old.dependents);
             gap.holders.or(old.holders);
@@ -346,16 +354,11 @@ final class Repair {
             return ORPHAN_PATIENCE_MILLIS;
         }
         boolean isProbe = want.kind() == Want.Kind.OTHER_THAN;
-        boolean hasAskedInVain = gap.pulls >= Math.clamp(gap.holders.cardinality(), 1, 2);
-        boolean needsMoreHolders =
-                !gap.isIdle && (hasAskedInVain || gap.wasThrottled) && gap.holders.cardinality() <= roster.tolerated();
-        // Behind one missing event there may be thousands that wait, and a first probe for each must be cheap.
-        BitSet holders = isProbe && gap.probes == 0
-                ? oneOf(gap.holders)
-                : needsMoreHolders ? holdersOfDescendants(gap) : gap.holders;
+        boolean asksAnyone = isStranded(gap) && context.random().nextBoolean();
+        BitSet holders = asksAnyone ? new BitSet() : likelyHolders(gap, isProbe);
         int fanout = isProbe ? 1 : Math.clamp(gap.pulls - 1, 1, MAX_FANOUT);
         long roundTripMillis = 0;
-        boolean isLongShot = isProbe || gap.pulls >= HOPEFUL_PULLS;
+        boolean isLongShot = isProbe || asksAnyone || gap.pulls >= HOPEFUL_PULLS;
         List<Peer> chosen = choose(holders, fanout, gap.pulls < 2, reserveFor(gap, isLongShot));
         visits.spend((double) holders.cardinality() / CANDIDATES);
         gap.wasThrottled = chosen.isEmpty();
@@ -379,6 +382,21 @@ final class Repair {
         return isProbe
                 ? (long) ORPHAN_PATIENCE_MILLIS << Math.min(gap.probes++, MAX_PROBE_DOUBLINGS)
                 : Math.min(MAX_RETRY_MILLIS, roundTripMillis + slackMillis * gap.pulls);
+    }
+
+    private boolean isStranded(Gap gap) {
+        return !gap.isIdle && context.nowMillis() - gap.missedSinceMillis >= STRANDED_MILLIS;
+    }
+
+    private BitSet likelyHolders(Gap gap, boolean isProbe) {
+        // Behind one missing event there may be thousands that wait, and a first probe for each must be cheap.
+        if (isProbe && gap.probes == 0) {
+            return oneOf(gap.holders);
+        }
+        boolean hasAskedInVain = gap.pulls >= Math.clamp(gap.holders.cardinality(), 1, 2);
+        boolean needsMore =
+                !gap.isIdle && (hasAskedInVain || gap.wasThrottled) && gap.holders.cardinality() <= roster.tolerated();
+        return needsMore ? holdersOfDescendants(gap) : gap.holders;
     }
 
     /**
@@ -425,7 +443,10 @@ final class Repair {
         return holders;
     }
 
-    /** At first the promptest of a few; later any, so that a near liar cannot hold the event back for ever. */
+    /**
+     * At first the promptest of a few; later any, so that a near liar cannot hold the event back for ever. If no holder is connected,
+     * any seat will do.
+     */
     private List<Peer> choose(BitSet holders, int count, boolean preferNear, int reserve) {
         var candidates = new ArrayList<Peer>();
         holders.stream()
