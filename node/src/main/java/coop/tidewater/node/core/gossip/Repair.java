@@ -81,16 +81,15 @@ final class Repair {
     private static final int IDLE_MILLIS_PER_GAP = 10;
 
     /**
-     * While rounds pass, the floor closes a gap long before this. In a standstill nothing does, and its known holders may all be
-     * faulty: the first to bring an event hides that others hold it too. So from then on every other pull goes to anyone.
+     * A gap's known holders may all be faulty, since the first to bring an event hides that others hold it too. While rounds pass, the
+     * floor closes such a gap. Once none has been certified for this long, every other pull goes to anyone.
      */
-    private static final int STRANDED_MILLIS = 10_000;
+    private static final int STANDSTILL_MILLIS = 10_000;
 
     /** A missing event. */
     private static final class Gap {
         final Want want;
         final int opener;
-        final long missedSinceMillis;
         final List<Orphan> dependents = new ArrayList<>();
 
         /** Peers that should hold it, having brought a child of it or listed it as a tip. */
@@ -105,9 +104,8 @@ final class Repair {
         boolean isIdle;
         boolean isOpen = true;
 
-        Gap(Want want, int opener, long missedSinceMillis, long dueMillis) {
+        Gap(Want want, int opener, long dueMillis) {
             this.opener = opener;
-            this.missedSinceMillis = missedSinceMillis;
             this.want = want;
             this.dueMillis = dueMillis;
         }
@@ -127,6 +125,9 @@ final class Repair {
     private final Map<Integer, Integer> gapsByOpener = new HashMap<>();
     private final PriorityQueue<Gap> schedule = new PriorityQueue<>(Comparator.comparingLong(gap -> gap.dueMillis));
 
+    /** When the last round was certified, as this node sees it. */
+    private long certifiedMillis;
+
     Repair(Context context, Roster roster, Pace pace, Tips tips, Orphans orphans) {
         this.tips = tips;
         this.context = context;
@@ -137,6 +138,7 @@ final class Repair {
         this.maxGapsPerPeer = ALL_PEERS_GAPS / roster.size();
         this.pullsAtOnce = (int) pullsPerSecond + 1;
         this.orphans = orphans;
+        this.certifiedMillis = context.nowMillis();
     }
 
     void need(Want want, Orphan dependent) {
@@ -197,7 +199,7 @@ final class Repair {
     private Gap schedule(Want want, int opener, long waitMillis) {
         long now = context.nowMillis();
         Gap old = remove(want);
-        var gap = new Gap(want, opener, old == null ? now : old.missedSinceMillis, now + waitMillis);
+        var gap = new Gap(want, opener, now + waitMillis);
         if (old != null) {
             gap.dependents.addAll(old.dependents);
             gap.holders.or(old.holders);
@@ -248,6 +250,7 @@ final class Repair {
 
     /** Nobody waits for a parent below the floor. */
     void closeBelow(long floor, Consumer<Orphan> ready) {
+        certifiedMillis = context.nowMillis();
         gaps.keySet().stream().filter(want -> want.round() < floor).toList().forEach(want -> close(want, ready));
     }
 
@@ -385,7 +388,7 @@ final class Repair {
     }
 
     private boolean isStranded(Gap gap) {
-        return !gap.isIdle && context.nowMillis() - gap.missedSinceMillis >= STRANDED_MILLIS;
+        return !gap.isIdle && context.nowMillis() - certifiedMillis >= STANDSTILL_MILLIS;
     }
 
     private BitSet likelyHolders(Gap gap, boolean isProbe) {
