@@ -18,4 +18,9 @@ While rounds pass this mends itself, since the floor rises past the gap. It take
 | Once a gap is ten seconds old, send every other pull for it to anyone (`f0d8416`) | Mends the seed, and a silent liar. But one that answers after nine seconds is first to bring each further layer, whose gaps are new: four nodes stood still for 147 s. Liars can also keep junk gaps open that long while rounds pass. |
 | **The same, once no round has been certified for ten seconds** | Those four stand still for about 15 s. While rounds pass, nothing changes at all. |
 
-`FirstBringerTest` has both liars. I had timed the gap because the gap was what was stuck; but the premise was the standstill, and a liar cannot reset that clock.
+`FirstBringerTest` has both liars. I had timed the gap because the gap was what was stuck; but the premise was the standstill.
+The ten-minute `stall` at 300 nodes resumes just as before, and `peak` at 31 gives the same figures to the millisecond.
+
+**What is left,** found by reading and not run. A liar whose signature is needed can reset this clock too, by letting one round pass every nine seconds; but each such round raises the floor, so it
+ends after about 70 s among 300, or 220 s at a depth of 24. And pulls to anyone share an allowance with later pulls to true holders, which some 1,400 junk gaps would use up among 300.
+A throttled pull to anyone could fall back on the known holders. None of that can change an order.
