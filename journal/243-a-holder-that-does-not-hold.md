@@ -21,6 +21,6 @@ While rounds pass this mends itself, since the floor rises past the gap. It take
 `FirstBringerTest` has both liars. I had timed the gap because the gap was what was stuck; but the premise was the standstill.
 The ten-minute `stall` at 300 nodes resumes just as before, and `peak` at 31 gives the same figures to the millisecond.
 
-**What is left,** found by reading and not run. A liar whose signature is needed can reset this clock too, by letting one round pass every nine seconds; but each such round raises the floor, so it
-ends after about 70 s among 300, or 220 s at a depth of 24. And pulls to anyone share an allowance with later pulls to true holders, which some 1,400 junk gaps would use up among 300.
+**What is left.** A liar whose signature is needed can reset this clock too, by letting one round pass every nine seconds; but each such round raises the floor, so it
+ends. Simulated at a depth of 40, four nodes crawled for up to 297 s, and ten for 180; by arithmetic it is 70 s among 300, and 220 at a depth of 24. And, by reading only, pulls to anyone share an allowance with later pulls to true holders, which some 1,400 junk gaps would use up among 300.
 A throttled pull to anyone could fall back on the known holders. None of that can change an order.
