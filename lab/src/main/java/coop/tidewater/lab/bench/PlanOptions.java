@@ -38,6 +38,12 @@ final class PlanOptions {
             throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
         }
         OptionalDouble state = stateGigabytes == null ? OptionalDouble.empty() : OptionalDouble.of(stateGigabytes);
-        return Plan.of(Workload.read(workload), new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
+        Workload unscaled = Workload.read(workload);
+        if (unscaled.hasDevices()
+                || unscaled.hasBulkPayments()
+                || !unscaled.abusers().isEmpty()) {
+            throw new WorkloadException(workload + ": the runner does not support devices, bulk or abusers yet");
+        }
+        return Plan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
     }
 }

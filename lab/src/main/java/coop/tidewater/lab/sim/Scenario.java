@@ -95,6 +95,7 @@ enum Scenario {
                 peak.traffic(),
                 phases,
                 List.of(),
+                List.of(),
                 List.of());
     }
 

@@ -94,7 +94,7 @@ public record FaultPlan(List<Strike> strikes) {
         return switch (pick) {
             case RANDOM ->
                 Arrays.stream(Shuffles.of(population.nodes(), random)).boxed();
-            case BUSIEST -> nodes.sorted(Comparator.comparingInt(node -> -population.homeMembers(node)));
+            case BUSIEST -> population.busiestFirst().stream();
             case SITE -> {
                 int[] turnOfSite = Shuffles.of(Sites.COUNT, random);
                 yield nodes.sorted(Comparator.comparingInt(node -> turnOfSite[Sites.of(node)]));

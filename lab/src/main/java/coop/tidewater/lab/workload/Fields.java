@@ -62,6 +62,12 @@ final class Fields {
         return get(name).stringValue();
     }
 
+    /** A flag that may be left out. */
+    boolean isTrue(String name) {
+        require(!has(name) || get(name).isBoolean(), name, "must be true or false");
+        return has(name) && get(name).booleanValue();
+    }
+
     <E extends Enum<E>> E choice(String name, E[] choices) {
         List<String> spellings = Arrays.stream(choices).map(Fields::spelling).toList();
         int index = spellings.indexOf(text(name));

@@ -1,6 +1,8 @@
 package coop.tidewater.lab.workload;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -74,6 +76,14 @@ public final class Population {
         return IntStream.iterate(node, coop -> coop < workload.coops(), coop -> coop + nodes)
                 .map(coop -> membersOfCoop[coop].length)
                 .sum();
+    }
+
+    /** The nodes, those with the most home members first. */
+    public List<Integer> busiestFirst() {
+        return IntStream.range(0, nodes)
+                .boxed()
+                .sorted(Comparator.comparingInt(node -> -homeMembers(node)))
+                .toList();
     }
 
     public int adminOf(int space) {

@@ -30,7 +30,8 @@ public record Scaling(double rateFactor, double memberFactor, double timeFactor,
                 scale(workload.traffic()),
                 workload.phases().stream().map(this::scale).toList(),
                 workload.batches().stream().map(this::scale).toList(),
-                workload.faults().stream().map(this::scale).toList());
+                workload.faults().stream().map(this::scale).toList(),
+                workload.abusers().stream().map(this::scale).toList());
     }
 
     private Traffic scale(Traffic traffic) {
@@ -46,7 +47,8 @@ public record Scaling(double rateFactor, double memberFactor, double timeFactor,
                 times(batch.atSeconds(), timeFactor),
                 batch.firstCoop(),
                 batch.lastCoop(),
-                count(batch.window(), rateFactor));
+                count(batch.window(), rateFactor),
+                batch.bulk());
     }
 
     private Fault scale(Fault fault) {
@@ -56,6 +58,14 @@ public record Scaling(double rateFactor, double memberFactor, double timeFactor,
                 fault.effect(),
                 fault.share(),
                 fault.pick());
+    }
+
+    private Abuser scale(Abuser abuser) {
+        return new Abuser(
+                times(abuser.atSeconds(), timeFactor),
+                times(abuser.forSeconds(), timeFactor),
+                abuser.attack(),
+                abuser.share());
     }
 
     private static int count(int count, double factor) {

@@ -3,7 +3,7 @@ package coop.tidewater.lab.workload;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** What clients do during one phase. Every {@link Kind} has an entry in {@code mix}. */
+/** What clients do during one phase. Every {@link Kind} has an entry in {@code mix}. {@code devices} is the share of members who use a device of their own. */
 public record Traffic(
         Map<Kind, Double> mix,
         Skews zipf,
@@ -14,6 +14,7 @@ public record Traffic(
         double oldReads,
         double confirm,
         Retry retry,
+        double devices,
         Hostile hostile) {
 
     public enum Kind {
@@ -49,6 +50,7 @@ public record Traffic(
     }
 
     Traffic withSenders(int count) {
-        return new Traffic(mix, zipf, count, postBytes, homeShare, readsPerAction, oldReads, confirm, retry, hostile);
+        return new Traffic(
+                mix, zipf, count, postBytes, homeShare, readsPerAction, oldReads, confirm, retry, devices, hostile);
     }
 }

@@ -24,13 +24,14 @@ public record Workload(
         Traffic traffic,
         List<Phase> phases,
         List<Batch> batches,
-        List<Fault> faults) {
+        List<Fault> faults,
+        List<Abuser> abusers) {
 
     /** A stretch of Poisson arrivals, at {@code rate} actions a second over the whole network. */
     public record Phase(double seconds, double rate, Traffic traffic) {}
 
-    /** A pay run: each treasury from {@code firstCoop} to {@code lastCoop}, inclusive, pays each of its members. */
-    public record Batch(double atSeconds, int firstCoop, int lastCoop, int window) {}
+    /** A pay run: each treasury from {@code firstCoop} to {@code lastCoop}, inclusive, pays each of its members. In {@code bulk}, one signature covers many payments, and {@code window} means nothing. */
+    public record Batch(double atSeconds, int firstCoop, int lastCoop, int window, boolean bulk) {}
 
     public static Workload read(Path file) {
         try {
@@ -81,6 +82,18 @@ public record Workload(
             }
         }
         return peak;
+    }
+
+    public boolean hasDevices() {
+        return phases.stream().anyMatch(phase -> phase.traffic().devices() > 0);
+    }
+
+    public boolean hasBulkPayments() {
+        return batches.stream().anyMatch(Batch::bulk);
+    }
+
+    public boolean has(Abuser.Attack attack) {
+        return abusers.stream().anyMatch(abuser -> abuser.attack() == attack);
     }
 
     public double longestGiveUpSeconds() {

@@ -56,7 +56,8 @@ final class WorkloadReader {
                 traffic,
                 phases,
                 top.list("batches", batch -> batch(batch, coops)),
-                top.list("faults", WorkloadReader::fault));
+                top.list("faults", WorkloadReader::fault),
+                top.has("abusers") ? top.list("abusers", WorkloadReader::abuser) : List.of());
     }
 
     private static Traffic traffic(Fields phase, Fields top) {
@@ -70,6 +71,7 @@ final class WorkloadReader {
                 holder("old_reads", phase, top).probability("old_reads"),
                 holder("confirm", phase, top).probability("confirm"),
                 holder("retry", phase, top).object("retry", WorkloadReader::retry),
+                holder("devices", phase, top).probabilityOrZero("devices"),
                 holder("hostile", phase, top).object("hostile", WorkloadReader::hostile));
     }
 
@@ -124,7 +126,7 @@ final class WorkloadReader {
         int first = range.get(0).intValue();
         int last = range.get(1).intValue();
         fields.require(1 <= first && first <= last && last <= coops, "coops", "must be a range within 1.." + coops);
-        return new Batch(fields.atLeastZero("at"), first - 1, last - 1, fields.count("window"));
+        return new Batch(fields.atLeastZero("at"), first - 1, last - 1, fields.count("window"), fields.isTrue("bulk"));
     }
 
     private static Fault fault(Fields fields) {
@@ -135,6 +137,15 @@ final class WorkloadReader {
                 effect(fields),
                 fields.exact("share"),
                 fields.choice("pick", Fault.Pick.values()));
+    }
+
+    private static Abuser abuser(Fields fields) {
+        fields.probability("share");
+        return new Abuser(
+                fields.atLeastZero("at"),
+                fields.atLeastZero("for"),
+                fields.choice("do", Abuser.Attack.values()),
+                fields.exact("share"));
     }
 
     private static Effect effect(Fields fields) {

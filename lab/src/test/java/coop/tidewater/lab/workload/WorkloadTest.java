@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.tidewater.lab.workload.Traffic.Kind;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +40,8 @@ class WorkloadTest {
             "do": "kill"          | "do": "kill", "loss":1 | faults[0].loss is not a known field
             "pick": "busiest"     | "pick": "idlest"       | faults[1].pick must be one of [random, busiest, site]
             "batches": []         | "batches": [{"coops": [1, 301]}] | batches[0].coops must be a range within 1..300
+            "batches": []         | "batches": [], "abusers": [{"at": 1, "for": 1, "share": 1, "do": "spam"}] | abusers[0].do must be one of
+            "batches": []         | "batches": [], "devices": 2 | devices must be from 0 to 1
             "batches": []         | "batches": [           | not valid JSON
             """)
     void anErrorNamesItsField(String original, String replacement, String message) throws IOException {
@@ -62,11 +65,23 @@ class WorkloadTest {
         Workload scaled = new Scaling(0.2, 0.1, 0.5, OptionalDouble.empty()).apply(read("payroll"));
         assertEquals(List.of(200_000, 3_000, 300), List.of(scaled.members(), scaled.spaces(), scaled.coops()));
         assertEquals(5, scaled.stateGigabytes());
-        assertEquals(new Workload.Batch(7.5, 0, 299, 2_000), scaled.batches().getFirst());
+        assertEquals(
+                new Workload.Batch(7.5, 0, 299, 2_000, false), scaled.batches().getFirst());
         assertEquals(
                 new Workload.Phase(60, 1_600, scaled.traffic()), scaled.phases().getFirst());
         assertEquals(200_000, scaled.traffic().senders());
         assertEquals(90, scaled.longestGiveUpSeconds());
+    }
+
+    @Test
+    void abusersAreScaledInTimeAndStrikeTheBusiestNodes() {
+        Workload scaled = new Scaling(1, 0.001, 0.1, OptionalDouble.empty()).apply(read("abuse"));
+        assertEquals(
+                new Abuser(2, 3, Abuser.Attack.UNREAD, BigDecimal.ONE),
+                scaled.abusers().getFirst());
+        Abuser some = new Abuser(0, 1, Abuser.Attack.POSTS, new BigDecimal("0.29"));
+        assertEquals(List.of(0, 1), some.targets(new Population(scaled, 7)));
+        assertEquals(29, some.targets(new Population(scaled, 100)).size());
     }
 
     @Test
