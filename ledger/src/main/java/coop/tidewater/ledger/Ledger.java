@@ -301,6 +301,14 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return held == null ? Standing.OPEN : held.state().standing(action);
     }
 
+    /** As far as the certified state shows; empty if it has no such account. It never waits for the disk. */
+    public Optional<Affiliation> affiliation(long account) {
+        Books held = books;
+        return held == null
+                ? Optional.empty()
+                : held.state().certifiedAccount(account).map(found -> new Affiliation(found.coop(), 1));
+    }
+
     /** The receipt of one of the last 33 million actions or so. It may wait for the disk. */
     public Optional<Receipt> receipt(Hash actionId) {
         return receipt(actionId, Toll.FREE);

@@ -171,6 +171,10 @@ public final class State implements Records {
         return certified.summary.posts().count();
     }
 
+    public Optional<Account> certifiedAccount(long number) {
+        return reading(() -> accounts.certified(number));
+    }
+
     public Standing standing(Action action) {
         return reading(() -> Standing.of(
                 action, accounts.certified(action.signer()), anchor.header().timeMillis()));
