@@ -10,16 +10,20 @@ import java.util.function.Function;
  * A request that waits for its answer.
  *
  * @param check takes the result out of an answer whose header is already verified, or throws if it is not proved
+ * @param onTaken hears that the node says it has taken the request
  */
-record Call<T>(Request request, Function<Response, T> check, CompletableFuture<T> result, long startNanos) {
-    Call(Request request, Function<Response, T> check) {
-        this(request, check, new CompletableFuture<>(), System.nanoTime());
+record Call<T>(
+        Request request, Function<Response, T> check, Runnable onTaken, CompletableFuture<T> result, long startNanos) {
+    Call(Request request, Function<Response, T> check, Runnable onTaken) {
+        this(request, check, onTaken, new CompletableFuture<>(), System.nanoTime());
     }
 
     void answer(Response response) {
         try {
             if (response instanceof Problem problem) {
-                fail(problem);
+                // A node that could say "unreachable" could pass off what it has received as never sent.
+                boolean isClientsOwn = problem.code() == Problem.Code.UNREACHABLE;
+                fail(isClientsOwn ? new Problem(Problem.Code.FORGED, "it claims that it was not reached") : problem);
             } else {
                 result.complete(check.apply(response));
             }

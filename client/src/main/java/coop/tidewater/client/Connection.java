@@ -66,11 +66,11 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private @Nullable Anchor anchor;
     private boolean anchorHolds;
 
-    Connection(Endpoint endpoint, Verifier verifier, EventLoop loop) {
+    Connection(Endpoint endpoint, Verifier verifier, EventLoop loop, boolean wantsAcknowledgements) {
         this.node = endpoint.toString();
         this.verifier = verifier;
         this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
-        ChannelFuture dialling = dial(endpoint, loop);
+        ChannelFuture dialling = dial(endpoint, loop, wantsAcknowledgements);
         this.channel = dialling.channel();
         dialling.addListener(done -> {
             if (!done.isSuccess()) {
@@ -79,9 +79,10 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
         });
     }
 
-    private ChannelFuture dial(Endpoint endpoint, EventLoop loop) {
+    private ChannelFuture dial(Endpoint endpoint, EventLoop loop, boolean wantsAcknowledgements) {
+        String query = "?rosters=" + verifier.rosterCount() + (wantsAcknowledgements ? "&acks=1" : "");
         var webSocket = WebSocketClientProtocolConfig.newBuilder()
-                .webSocketUri("ws://" + endpoint.authority() + "/v1/stream?rosters=" + verifier.rosterCount())
+                .webSocketUri("ws://" + endpoint.authority() + "/v1/stream" + query)
                 .maxFramePayloadLength(MAX_ANSWER_BYTES)
                 .handshakeTimeoutMillis(CONNECT_TIMEOUT.toMillis())
                 .withUTF8Validator(false)
@@ -167,7 +168,15 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                 anchor = verified.orElse(at.anchor());
                 anchorHolds = verified.isPresent();
             }
+            case Frame.Taken taken -> acknowledge(taken.tag());
             case Frame.Reply reply -> answer(reply.tag(), reply.response());
+        }
+    }
+
+    private void acknowledge(long tag) {
+        Call<?> call = sent.get(tag);
+        if (call != null) {
+            call.onTaken().run();
         }
     }
 

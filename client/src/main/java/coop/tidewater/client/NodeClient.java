@@ -33,16 +33,18 @@ public final class NodeClient implements AutoCloseable {
     private final Verifier verifier;
     private final EventLoop loop;
     private final long lingerNanos;
+    private final boolean wantsAcknowledgements;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sendPending = new AtomicBoolean();
     private @Nullable Connection connection;
     private boolean closed;
 
-    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger) {
+    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger, boolean wantsAcknowledgements) {
         this.endpoint = endpoint;
         this.verifier = verifier;
         this.loop = loop;
         this.lingerNanos = linger.toNanos();
+        this.wantsAcknowledgements = wantsAcknowledgements;
     }
 
     public Endpoint endpoint() {
@@ -51,12 +53,18 @@ public final class NodeClient implements AutoCloseable {
 
     /** Waits for the action's receipt. It is always safe to submit the same action again, here or elsewhere. */
     public CompletableFuture<Receipt> submit(Action action) {
-        return ask(new Request.Submit(action.toItem()), response -> Checks.submitted(action, response));
+        return submit(action, false, () -> {});
     }
 
     /** The same, for an action that other nodes may have too. It lets them merge their copies. */
     public CompletableFuture<Receipt> repeat(Action action) {
-        return ask(new Request.Submit(action.toItem(), true), response -> Checks.submitted(action, response));
+        return submit(action, true, () -> {});
+    }
+
+    /** @param onTaken hears the node's acknowledgement, if this client was made by {@link Transport#connectAcknowledged} */
+    public CompletableFuture<Receipt> submit(Action action, boolean isRepeat, Runnable onTaken) {
+        var request = new Request.Submit(action.toItem(), isRepeat);
+        return start(new Call<>(request, response -> Checks.submitted(action, response), onTaken));
     }
 
     /** The receipt of an action that was applied lately. */
@@ -94,7 +102,10 @@ public final class NodeClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> ask(Request request, Function<Response, T> check) {
-        var call = new Call<>(request, check);
+        return start(new Call<>(request, check, () -> {}));
+    }
+
+    private <T> CompletableFuture<T> start(Call<T> call) {
         calls.add(call);
         if (!sendPending.get() && !sendPending.getAndSet(true)) {
             try {
@@ -113,7 +124,7 @@ public final class NodeClient implements AutoCloseable {
         }
         sendPending.set(false);
         if (connection == null || connection.needsReplacing()) {
-            connection = new Connection(endpoint, verifier, loop);
+            connection = new Connection(endpoint, verifier, loop, wantsAcknowledgements);
         }
         // Only those that are here now: a failed call's owner may ask again at once, and must not keep this thread.
         for (int count = calls.size(); count > 0; count--) {

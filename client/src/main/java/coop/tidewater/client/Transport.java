@@ -27,7 +27,12 @@ public final class Transport implements AutoCloseable {
 
     /** Returns at once: the connection is made when it is first needed, and again whenever it has been lost. */
     public NodeClient connect(Endpoint endpoint, Verifier verifier) {
-        return new NodeClient(endpoint, verifier, threads.next(), linger);
+        return new NodeClient(endpoint, verifier, threads.next(), linger, false);
+    }
+
+    /** The same, and the node is asked to acknowledge each action that it takes. */
+    public NodeClient connectAcknowledged(Endpoint endpoint, Verifier verifier) {
+        return new NodeClient(endpoint, verifier, threads.next(), linger, true);
     }
 
     /** Without TLS. */

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Caller extends ChannelInboundHandlerAdapter {
     private static final System.Logger LOG = System.getLogger(Caller.class.getName());
 
-    private record Answered(Ticket ticket, Response response) {}
+    /** @param response null for an acknowledgement */
+    private record Answered(Ticket ticket, @Nullable Response response) {}
 
     private final Channel channel;
     private final Host host;
@@ -33,6 +34,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     private @Nullable Responder responder;
     private volatile int openCount;
+    private volatile boolean wantsAcknowledgements;
 
     Caller(
             Channel channel,
@@ -52,6 +54,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
     /** Whether it has few requests open. Any thread may ask. */
     boolean isModest() {
         return openCount <= Limits.MODEST_PER_CONNECTION;
+    }
+
+    void wantAcknowledgements(boolean wants) {
+        wantsAcknowledgements = wants;
     }
 
     void respondWith(Responder responder) {
@@ -85,7 +91,18 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     /** Any thread may call this. */
     void answer(Ticket ticket, Response response) {
-        answered.add(new Answered(ticket, response));
+        post(new Answered(ticket, response));
+    }
+
+    /** Any thread may call this, before the ticket is answered. */
+    void acknowledge(Ticket ticket) {
+        if (wantsAcknowledgements) {
+            post(new Answered(ticket, null));
+        }
+    }
+
+    private void post(Answered news) {
+        answered.add(news);
         if (!wakePending.get() && !wakePending.getAndSet(true)) {
             onEventLoop(channel, () -> {
                 wakePending.set(false);
@@ -122,6 +139,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
         }
         long nowNanos = System.nanoTime();
         for (Answered next; channel.isWritable() && (next = answered.poll()) != null; ) {
+            if (next.response() == null) {
+                responder.acknowledge(next.ticket());
+                continue;
+            }
             openCount--;
             metrics.answered(next.ticket(), next.response(), nowNanos);
             Optional<Response> released = host.release(next.response());

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.wire.Encoder;
@@ -48,6 +49,11 @@ final class Chunks implements Responder {
         } else if (chunk.size() >= CHUNK_BYTES) {
             flush();
         }
+    }
+
+    @Override
+    public void acknowledge(Ticket ticket) {
+        new Frame.Taken(ticket.tag()).encode(chunk);
     }
 
     @Override

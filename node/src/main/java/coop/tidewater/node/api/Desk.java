@@ -128,6 +128,7 @@ final class Desk {
         int accountCount = countByAccount.getOrDefault(action.signer(), 0);
         if (known != null && known.waiters.size() < Limits.MAX_WAITERS_PER_ACTION) {
             known.waiters.add(ticket);
+            ticket.acknowledge();
         } else if (known != null) {
             ticket.answer(Code.OUTCOME_UNKNOWN, "the action is on its way, and too many wait for it already");
         } else if (accountCount >= Limits.MAX_PENDING_PER_ACCOUNT) {
@@ -138,6 +139,7 @@ final class Desk {
         } else {
             var fresh = new Pending(action, System.nanoTime());
             fresh.waiters.add(ticket);
+            ticket.acknowledge();
             pending.put(action.id(), fresh);
             countByAccount.put(action.signer(), accountCount + 1);
             pendingBytes.addAndGet(action.bytes().length);

@@ -6,6 +6,9 @@ import coop.tidewater.protocol.api.Response;
 interface Responder {
     void write(Ticket ticket, Response response);
 
+    /** Says that the ticket's action is taken. Only frames can. */
+    default void acknowledge(Ticket ticket) {}
+
     /** Sends what was written. */
     void flush();
 }

@@ -64,7 +64,10 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private void route(Channel channel, FullHttpRequest request, Target target) {
         byte[] body = ByteBufUtil.getBytes(request.content());
-        boolean binary = request.headers().contains(HttpHeaderNames.CONTENT_TYPE, Http.BINARY, true);
+        // A page that named the type of its body would first have to ask leave, at the cost of a round trip.
+        boolean binary = request.headers().contains(HttpHeaderNames.CONTENT_TYPE, Http.BINARY, true)
+                || target.parameter("rosters", -1) >= 0;
+        caller.wantAcknowledgements(binary && target.parameter("acks", 0) == 1);
         String method = request.method().name();
         switch (method + " " + target.path()) {
             case "POST /v1/actions" ->

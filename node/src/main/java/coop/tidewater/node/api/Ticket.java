@@ -6,6 +6,11 @@ import coop.tidewater.protocol.api.Response;
 
 /** A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once. */
 record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
+    /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
+    void acknowledge() {
+        caller.acknowledge(this);
+    }
+
     void answer(Response response) {
         caller.answer(this, response);
     }

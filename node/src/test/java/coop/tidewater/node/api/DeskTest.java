@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +66,23 @@ class DeskTest {
         assertThat(receipt.join().position()).isEqualTo(1);
         assertThat(node.settled.take()).isEqualTo(quick.toItem());
         assertThat(slow).isNotDone();
+    }
+
+    @Test
+    void anActionThatIsTakenIsAcknowledgedToThoseWhoAsk() throws Exception {
+        var acknowledged = new LinkedBlockingQueue<String>();
+        NodeClient asking = transport.connectAcknowledged(client.endpoint(), new Verifier(node.network));
+        Action stranger = Action.sign(node.network, 0, SigningKey.generate(), 9, new Operation.Transfer(1, 1));
+        failureOf(asking.submit(stranger, false, () -> acknowledged.add("a refused action")));
+        Action action = node.payment(0);
+        var plain = client.submit(action, false, () -> acknowledged.add("to a client that did not ask"));
+        node.submitted.take();
+        var repeat = asking.submit(action, true, () -> acknowledged.add("the repeat"));
+
+        assertThat(acknowledged.take()).isEqualTo("the repeat");
+        node.order(List.of(action));
+        assertThat(repeat.join()).isEqualTo(plain.join());
+        assertThat(acknowledged).isEmpty();
     }
 
     @Test

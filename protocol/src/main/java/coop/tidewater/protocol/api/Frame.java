@@ -23,6 +23,7 @@ public sealed interface Frame {
             case 2 -> new NextEpoch(EpochChange.decode(in));
             case 3 -> new At(Anchor.decode(in));
             case 4 -> new Reply(in.varint(), Response.decode(in, anchor));
+            case 5 -> new Taken(in.varint());
             default -> throw new MalformedException("there is no frame of kind " + kind);
         };
     }
@@ -46,6 +47,14 @@ public sealed interface Frame {
         @Override
         public void encode(Encoder out) {
             anchor.encode(out.octet(3));
+        }
+    }
+
+    /** The node says that it has taken an action, and will reply later. It is only a sign of life, and proves nothing. */
+    record Taken(long tag) implements Frame {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(5).varint(tag);
         }
     }
 
