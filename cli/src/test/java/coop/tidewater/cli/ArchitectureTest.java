@@ -13,7 +13,9 @@ class ArchitectureTest {
             List.of("protocol", "hashgraph", "ledger", "client", "node", "lab", "cli");
     private static final List<String> REPLICAS_PARTS =
             List.of("message", "edge", "shared", "outbox", "chain", "recovery", "gossip");
-    private static final String[] STATE_MACHINES = {"coop.tidewater.hashgraph..", "coop.tidewater.node.core.."};
+    private static final String[] STATE_MACHINES = {
+        "coop.tidewater.hashgraph..", "coop.tidewater.client.failover..", "coop.tidewater.node.core.."
+    };
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("coop.tidewater");

@@ -19,9 +19,6 @@ import java.util.Arrays;
 public final class UsedNumbers {
     public static final int MAX_RANGES = 1 << 15;
 
-    private static final long NUMBER_COUNT = 1L << 62;
-    private static final long AMPLE_RUN = 1L << 32;
-
     public enum Use {
         FREE,
         USED,
@@ -54,25 +51,6 @@ public final class UsedNumbers {
     /** The lowest number above all that are used. */
     public long next() {
         return edgeCount == 0 ? retiredBelow : edges[edgeCount - 1];
-    }
-
-    /** Consecutive free numbers, up to but without {@code until}. */
-    public record FreeRun(long from, long until) {}
-
-    /**
-     * Where a signer counts on: the highest run of free numbers that is ample, or else the longest. That is the one above
-     * all used numbers, unless something has used a number near the last.
-     */
-    public FreeRun freeRun() {
-        var best = new FreeRun(0, 0);
-        for (int at = edgeCount; at >= 0 && best.until - best.from < AMPLE_RUN; at -= 2) {
-            long from = at == 0 ? retiredBelow : edges[at - 1];
-            long until = at == edgeCount ? NUMBER_COUNT : edges[at];
-            if (until - from > best.until - best.from) {
-                best = new FreeRun(from, until);
-            }
-        }
-        return best;
     }
 
     public int rangeCount() {

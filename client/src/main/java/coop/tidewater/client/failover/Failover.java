@@ -1,0 +1,217 @@
+package coop.tidewater.client.failover;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's attempts. Its rule: when every attempt has failed or is overdue, ask more nodes. An attempt is overdue if
+ * its node has not acknowledged it in about one and a half round trips, or has and then stalls. It stays open all the same,
+ * so a slow node can still win.
+ *
+ * <p>Whoever drives it calls {@link #poll} at the start, after each failure, and at {@link #dueMillis}; sends the request to
+ * the nodes that it gives, as a repeat after the very first; and reports what comes back. When to give up is the driver's
+ * choice.
+ */
+public final class Failover {
+    public enum Kind {
+        /** Acknowledged at once, and answered when the network has agreed. */
+        ACTION,
+        /** Answered at once. */
+        READ
+    }
+
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** With a third of the nodes faulty, one more would fail a third of those who have waited already, and two a ninth. */
+    private static final int HEDGE_WIDTH = 2;
+
+    /** A few failures are bad luck with nodes. More suggest that all are busy, and that haste would make it worse. */
+    private static final int FAILURES_BEFORE_BACKOFF = 3;
+
+    private static final long FIRST_BACKOFF_MILLIS = 50;
+    private static final int MOST_BACKOFF_DOUBLINGS = 5;
+    private static final int MOST_STALL_DOUBLINGS = 3;
+
+    /** The least pause before a node that has failed is asked the same again. */
+    private static final long LEAST_RETRY_MILLIS = 500;
+
+    /** The latest attempt at one node. */
+    private static final class Attempt {
+        final int node;
+        int count;
+        boolean isOpen;
+        boolean isAcknowledged;
+        boolean wasOverdue;
+        long sentMillis;
+        /** While it is open, when it is overdue; afterwards, when the node may be asked again. */
+        long untilMillis;
+
+        Attempt(int node) {
+            this.node = node;
+        }
+    }
+
+    private final FailoverPolicy policy;
+    private final Kind kind;
+    private final int firstNode;
+    private final List<Attempt> attempts = new ArrayList<>(1);
+    private long restUntilMillis;
+    private boolean lacksNodes;
+    private int failures;
+    private int silences;
+    private int stalls;
+
+    Failover(FailoverPolicy policy, Kind kind, int firstNode, long nowMillis) {
+        this.policy = policy;
+        this.kind = kind;
+        this.firstNode = firstNode;
+        this.restUntilMillis = nowMillis;
+    }
+
+    /** The nodes to ask now. It may be called at any time. */
+    public List<Integer> poll(long nowMillis) {
+        if (nowMillis < dueMillis()) {
+            return List.of();
+        }
+        var asked = new ArrayList<Integer>(HEDGE_WIDTH);
+        int width;
+        if (attempts.isEmpty()) {
+            asked.add(open(firstNode, nowMillis));
+            width = policy.isAvoided(firstNode, nowMillis) ? HEDGE_WIDTH : 1;
+        } else {
+            width = noteOverdue(nowMillis) ? HEDGE_WIDTH : 1;
+        }
+        while (asked.size() < width) {
+            int node = policy.best(candidate -> timesAsked(candidate, nowMillis), nowMillis);
+            if (node < 0) {
+                break;
+            }
+            asked.add(open(node, nowMillis));
+        }
+        lacksNodes = asked.isEmpty();
+        return asked;
+    }
+
+    /** When {@link #poll} may next give a node, unless something is heard first; or {@link #NEVER}. */
+    public long dueMillis() {
+        long due = restUntilMillis;
+        long firstFree = NEVER;
+        for (Attempt attempt : attempts) {
+            if (attempt.isOpen) {
+                due = Math.max(due, attempt.untilMillis);
+            } else {
+                firstFree = Math.min(firstFree, attempt.untilMillis);
+            }
+        }
+        return lacksNodes ? Math.max(due, firstFree) : due;
+    }
+
+    /** The node says that it has taken the request. This only ever puts {@link #dueMillis} off. */
+    public void acknowledged(int node, long nowMillis) {
+        Attempt attempt = attemptAt(node);
+        if (attempt != null && attempt.isOpen && !attempt.isAcknowledged) {
+            attempt.isAcknowledged = true;
+            policy.heardFrom(node, nowMillis - attempt.sentMillis, nowMillis);
+            long patience = policy.answerMillis();
+            if (stalls > 0) {
+                patience = policy.jittered(patience << Math.min(stalls - 1, MOST_STALL_DOUBLINGS));
+            }
+            attempt.untilMillis = Math.max(attempt.untilMillis, attempt.sentMillis + patience);
+        }
+    }
+
+    /**
+     * The node refused, lied or could not be reached.
+     *
+     * @param retryAfterMillis how long it asked to be left alone, or 0. That binds the client towards this node only, or
+     *     one liar could stop it.
+     */
+    public void failed(int node, long retryAfterMillis, long nowMillis) {
+        Attempt attempt = attemptAt(node);
+        if (attempt != null && attempt.isOpen) {
+            attempt.isOpen = false;
+            attempt.untilMillis = nowMillis + policy.jittered(Math.max(retryAfterMillis, LEAST_RETRY_MILLIS));
+            policy.letDownBy(node, nowMillis);
+            int excess = ++failures - FAILURES_BEFORE_BACKOFF;
+            if (excess >= 0) {
+                restUntilMillis =
+                        nowMillis + policy.jittered(FIRST_BACKOFF_MILLIS << Math.min(excess, MOST_BACKOFF_DOUBLINGS));
+            }
+        }
+    }
+
+    /** The node's answer has been verified, and the request is over. */
+    public void answered(int node, long nowMillis) {
+        Attempt attempt = attemptAt(node);
+        if (attempt == null) {
+            return;
+        }
+        if (!attempt.isAcknowledged) {
+            policy.heardFrom(node, nowMillis - attempt.sentMillis, nowMillis);
+        } else if (kind == Kind.ACTION && isFirstTaker(attempt)) {
+            // A later taker may have found the action ordered already, which says nothing of how long that takes.
+            policy.receiptTook(nowMillis - attempt.sentMillis);
+        }
+        for (Attempt other : attempts) {
+            if (other.node != node && other.isOpen && nowMillis >= other.untilMillis) {
+                policy.letDownBy(other.node, nowMillis);
+            }
+        }
+        policy.answeredBy(node, kind, nowMillis);
+    }
+
+    private boolean isFirstTaker(Attempt taker) {
+        return attempts.stream().noneMatch(other -> other.isAcknowledged && other.sentMillis < taker.sentMillis);
+    }
+
+    /** Whether any attempt has become overdue since the last call. */
+    private boolean noteOverdue(long nowMillis) {
+        boolean isSilent = false;
+        boolean isStalled = false;
+        for (Attempt attempt : attempts) {
+            if (attempt.isOpen && !attempt.wasOverdue) {
+                attempt.wasOverdue = true;
+                isStalled |= attempt.isAcknowledged;
+                isSilent |= !attempt.isAcknowledged;
+                policy.letDownBy(attempt.node, nowMillis);
+            }
+        }
+        silences += isSilent ? 1 : 0;
+        stalls += isStalled ? 1 : 0;
+        return isSilent || isStalled;
+    }
+
+    private int open(int node, long nowMillis) {
+        Attempt attempt = attemptAt(node);
+        if (attempt == null) {
+            attempt = new Attempt(node);
+            attempts.add(attempt);
+        }
+        attempt.count++;
+        attempt.isOpen = true;
+        attempt.isAcknowledged = false;
+        attempt.wasOverdue = false;
+        attempt.sentMillis = nowMillis;
+        // If nobody is heard, the device's own link may be slow or down, so each silence buys the next nodes more time.
+        attempt.untilMillis = nowMillis + policy.acknowledgementMillis(node, nowMillis) * (2 + silences * silences) / 2;
+        return node;
+    }
+
+    private long timesAsked(int node, long nowMillis) {
+        Attempt attempt = attemptAt(node);
+        if (attempt == null) {
+            return 0;
+        }
+        return attempt.isOpen || nowMillis < attempt.untilMillis ? -1 : attempt.count;
+    }
+
+    private @Nullable Attempt attemptAt(int node) {
+        for (Attempt attempt : attempts) {
+            if (attempt.node == node) {
+                return attempt;
+            }
+        }
+        return null;
+    }
+}
