@@ -66,14 +66,17 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private @Nullable Anchor anchor;
     private boolean anchorHolds;
 
-    Connection(Endpoint endpoint, Verifier verifier, EventLoop loop, boolean wantsAcknowledgements) {
+    Connection(
+            Endpoint endpoint, Verifier verifier, EventLoop loop, boolean wantsAcknowledgements, Runnable onConnected) {
         this.node = endpoint.toString();
         this.verifier = verifier;
         this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
         ChannelFuture dialling = dial(endpoint, loop, wantsAcknowledgements);
         this.channel = dialling.channel();
         dialling.addListener(done -> {
-            if (!done.isSuccess()) {
+            if (done.isSuccess()) {
+                onConnected.run();
+            } else {
                 drop(Code.UNREACHABLE, String.valueOf(done.cause().getMessage()));
             }
         });

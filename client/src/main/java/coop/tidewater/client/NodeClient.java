@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class NodeClient implements AutoCloseable {
     private final boolean wantsAcknowledgements;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sendPending = new AtomicBoolean();
+    private final AtomicLong connectionsOpened = new AtomicLong();
     private @Nullable Connection connection;
     private boolean closed;
 
@@ -49,6 +51,11 @@ public final class NodeClient implements AutoCloseable {
 
     public Endpoint endpoint() {
         return endpoint;
+    }
+
+    /** How many connections the node has accepted from this client so far. */
+    public long connectionsOpened() {
+        return connectionsOpened.get();
     }
 
     /** Waits for the action's receipt. It is always safe to submit the same action again, here or elsewhere. */
@@ -124,7 +131,8 @@ public final class NodeClient implements AutoCloseable {
         }
         sendPending.set(false);
         if (connection == null || connection.needsReplacing()) {
-            connection = new Connection(endpoint, verifier, loop, wantsAcknowledgements);
+            connection =
+                    new Connection(endpoint, verifier, loop, wantsAcknowledgements, connectionsOpened::incrementAndGet);
         }
         // Only those that are here now: a failed call's owner may ask again at once, and must not keep this thread.
         for (int count = calls.size(); count > 0; count--) {

@@ -8,12 +8,14 @@ import coop.tidewater.node.net.Traffic;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToLongFunction;
@@ -55,6 +57,7 @@ record Metrics(PrometheusRegistry registry) {
                 "The newest certified block's time",
                 () -> ledger.certified().header().timeMillis() / 1e3);
         gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
+        gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
         gauge("jvm_heap_max_bytes", "The most heap allowed", Runtime.getRuntime()::maxMemory);
     }
 
@@ -103,6 +106,14 @@ record Metrics(PrometheusRegistry registry) {
                 .register(registry);
         Runtime jvm = Runtime.getRuntime();
         gauge("jvm_heap_used_bytes", "Heap in use", () -> (double) (jvm.totalMemory() - jvm.freeMemory()));
+    }
+
+    /** A file that is deleted meanwhile counts as empty. */
+    private static long bytesUnder(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children).mapToLong(Metrics::bytesUnder).sum();
     }
 
     private static double cpuSeconds() {

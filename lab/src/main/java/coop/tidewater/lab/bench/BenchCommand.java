@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,7 +63,11 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--logs", paramLabel = "DIR", description = "Keeps the nodes' logs there.")
     private @Nullable Path logs;
 
+    @Option(names = "--keep-mb", paramLabel = "M", description = "Not supported yet: nodes have no archives.")
+    private @Nullable Integer keptMegabytes;
+
     private final Findings findings = new Findings();
+    private volatile BooleanSupplier hasAbuseBegun = () -> false;
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -120,6 +125,7 @@ public final class BenchCommand implements Callable<Integer> {
                 throw new IllegalStateException("nodes " + unready + " did not start to serve");
             }
             RunClock clock = RunClock.startingAt(Instant.now().plus(countdown));
+            hasAbuseBegun = () -> clock.seconds() >= plan.workload().abuseSeconds();
             Timeline timeline = Timeline.of(plan);
             var faults = new FutureTask<>(() -> saboteur.follow(timeline, clock));
             Thread.ofPlatform().name("faults").daemon().start(faults);
@@ -136,6 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void requireSupported(Plan plan) {
+        if (keptMegabytes != null) {
+            throw new WorkloadException("--keep-mb is not supported yet: nodes have no archives");
+        }
         if (realNodes != null && (realNodes != 1 || plan.nodes() < PlayedNodes.MIN_ROSTER_SIZE)) {
             throw new WorkloadException(
                     "--real-nodes can only be 1, of at least " + PlayedNodes.MIN_ROSTER_SIZE + " nodes");
@@ -148,6 +157,9 @@ public final class BenchCommand implements Callable<Integer> {
     private void crashed(String how) {
         output.progress(how);
         findings.add(Promise.P6, how);
+        if (hasAbuseBegun.getAsBoolean()) {
+            findings.add(Promise.P7, how);
+        }
     }
 
     private void tellOfLogs(LocalNetwork network) throws IOException {

@@ -2,6 +2,9 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.abuse.Abusers;
+import coop.tidewater.lab.abuse.Harm;
+import coop.tidewater.lab.abuse.Victim;
 import coop.tidewater.lab.check.Balances;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.History;
@@ -17,19 +20,18 @@ import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.load.Share;
 import coop.tidewater.lab.load.Stage;
 import coop.tidewater.lab.report.ShareRecord;
-import coop.tidewater.lab.report.Usage;
-import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.Niceness;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import java.net.http.HttpClient;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +58,8 @@ final class ClientMachine implements AutoCloseable {
     private final Verifier verifier;
     private final Stage stage;
     private final Driver driver;
-    private final Map<Integer, Usage> usages = new TreeMap<>();
+    private final NodeWatch watch;
+    private List<List<Harm>> harms = List.of();
 
     ClientMachine(
             Plan plan,
@@ -77,9 +80,10 @@ final class ClientMachine implements AutoCloseable {
                 transport,
                 verifier,
                 endpoints.stream().map(Endpoint::forClients).toList(),
-                node -> endpoints.get(node).forMetrics().isEmpty());
+                node -> endpoints.get(node).direct().isEmpty());
         stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
         driver = new Driver(stage, history);
+        watch = new NodeWatch(plan, new NodeCheck(findings));
     }
 
     /** Waits until every node proves a read at a certified block, or until {@code givesUp}, and returns those that have not. */
@@ -104,25 +108,19 @@ final class ClientMachine implements AutoCloseable {
     }
 
     Performance drive(RunClock clock) throws InterruptedException {
-        Map<Integer, Meter> meters = new TreeMap<>();
-        try (HttpClient http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            IntStream.range(0, plan.nodes())
-                    .filter(stage.share()::owns)
-                    .forEach(node -> endpoints
-                            .get(node)
-                            .forMetrics()
-                            .ifPresent(api -> meters.put(node, new Meter(http, api, clock))));
+        for (int node = 0; node < plan.nodes(); node++) {
+            if (ownApi(node).isPresent()) {
+                watch.begin(node, ownApi(node).get(), clock);
+            }
+        }
+        try (var abusers = new Abusers(plan.cast(), stage.network(), this::victim, clock)) {
+            Performance performance;
             // A loop that queues behind the nodes' threads would send late and in bursts, as no crowd does.
             try (var _ = Niceness.goAhead()) {
-                return driver.run(
-                        clock, node -> Objects.requireNonNull(meters.get(node)).sampleNow(), progress);
-            } finally {
-                meters.values().forEach(Meter::stop);
-                for (var meter : meters.entrySet()) {
-                    usages.put(meter.getKey(), meter.getValue().usage());
-                }
+                performance = driver.run(clock, watch::sampleNow, progress);
             }
+            harms = abusers.await();
+            return performance;
         }
     }
 
@@ -133,29 +131,59 @@ final class ClientMachine implements AutoCloseable {
     }
 
     ShareRecord check(Performance performance, List<Outage> outages) throws InterruptedException {
+        List<Integer> firstEntries = new ArrayList<>();
+        for (List<Harm> ofOneAbuser : harms) {
+            firstEntries.add(history.size());
+            ofOneAbuser.forEach(harm -> Arrays.stream(harm.actionIds()).forEach(history::sentByAbuser));
+        }
+        firstEntries.add(history.size());
         progress.accept("checking %,d actions against the final order".formatted(history.size()));
-        ShareRecord.Order order = checkOrder(outages);
-        Workload workload = plan.workload();
-        double peakStart = workload.startSeconds(workload.peakPhase());
-        double peakEnd = workload.startSeconds(workload.peakPhase() + 1);
+        long connectionsOpened = stage.connections().opened();
+        OrderCheck check = new OrderCheck(history, findings);
+        ShareRecord.Order order = checkOrder(check, outages);
+        watch.finish();
         return new ShareRecord(
                 plan.networkName(),
                 stage.network().toString(),
                 stage.share(),
                 performance.tally(),
                 performance.payouts(),
-                performance.comebacks().stream().map(this::measure).toList(),
-                usages.values().stream()
-                        .map(usage -> usage.cost(peakStart, peakEnd))
+                performance.comebacks().stream().map(watch::recovery).toList(),
+                watch.costs(performance.endSeconds()),
+                IntStream.range(0, harms.size())
+                        .mapToObj(abuser -> achieved(
+                                harms.get(abuser), check, firstEntries.get(abuser), firstEntries.get(abuser + 1)))
                         .toList(),
+                connectionsOpened,
                 order,
                 findings.violations());
     }
 
     @Override
     public void close() {
+        watch.close();
         driver.close();
         transport.close();
+    }
+
+    private Optional<Address> ownApi(int node) {
+        return endpoints.get(node).direct().filter(_ -> stage.share().owns(node));
+    }
+
+    private Optional<Victim> victim(int node) {
+        return ownApi(node)
+                .map(api -> new Victim(
+                        node,
+                        new InetSocketAddress(api.host(), api.port()),
+                        endpoints.get(node).link()));
+    }
+
+    private static Map<String, Long> achieved(List<Harm> harms, OrderCheck check, int fromEntry, int toEntry) {
+        Map<String, Long> counts = new TreeMap<>();
+        harms.forEach(harm -> harm.counts().forEach((deed, count) -> counts.merge(deed, count, Long::sum)));
+        counts.put("actions_ordered", (long) check.orderedAmong(fromEntry, toEntry));
+        counts.put("actions_succeeded", (long) check.succeededAmong(fromEntry, toEntry));
+        return counts;
     }
 
     private CompletableFuture<Boolean> isReady(int node) {
@@ -169,7 +197,7 @@ final class ClientMachine implements AutoCloseable {
                 .completeOnTimeout(false, READY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private ShareRecord.Order checkOrder(List<Outage> outages) throws InterruptedException {
+    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages) throws InterruptedException {
         Audit audit = new Audit(stage, findings);
         long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
         List<Integer> current = audit.awaitNodesAt(finalPosition);
@@ -193,22 +221,10 @@ final class ClientMachine implements AutoCloseable {
         progress.accept("reading every balance");
         long readPosition = audit.readBalances(current, finalPosition, balances);
         progress.accept("reading the order");
-        OrderCheck check = new OrderCheck(history, findings);
         FinalOrder order = new FinalOrder(stage, current, genesis.get().header(), check, balances, findings);
         order.followTo(readPosition, history.highestHeight());
         check.finish(order.position(), outages);
         balances.finish();
         return new ShareRecord.Order(order.position(), check.recognised(), order.landmarks());
-    }
-
-    private ShareRecord.Recovery measure(Performance.Comeback comeback) {
-        Fault fault = plan.workload().faults().get(comeback.fault());
-        double served = comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY);
-        if (comeback.servedSeconds().isEmpty()) {
-            new NodeCheck(findings).neverServedAgain(comeback.node(), fault.name());
-        }
-        double fetched =
-                Objects.requireNonNull(usages.get(comeback.node())).megabytesReceived(fault.endSeconds(), served);
-        return new ShareRecord.Recovery(comeback.fault(), served - fault.endSeconds(), fetched);
     }
 }

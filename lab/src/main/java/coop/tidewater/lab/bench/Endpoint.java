@@ -1,17 +1,25 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.wan.NodeLink;
 import coop.tidewater.node.config.Address;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Optional;
 
-/** A node's API: where clients reach it, and where its metrics are read, which no fault in the network affects. */
-record Endpoint(InetSocketAddress forClients, Optional<Address> forMetrics) {
-    Endpoint(InetSocketAddress forClients, Address forMetrics) {
-        this(forClients, Optional.of(forMetrics));
+/**
+ * A node's API.
+ *
+ * @param forClients where honest clients reach it, which may be through the proxy
+ * @param direct where it listens, for its metrics and for abusers; empty for a played node, which is worth neither
+ * @param link what abusers share with the node's other traffic
+ */
+record Endpoint(InetSocketAddress forClients, Optional<Address> direct, NodeLink link) {
+    /** On another machine, whose link is real. */
+    static Endpoint remote(Address api) throws UnknownHostException {
+        return new Endpoint(api.resolve(), Optional.of(api), NodeLink.UNCAPPED);
     }
 
-    /** A played node costs nothing worth measuring. */
     static Endpoint played(InetSocketAddress door) {
-        return new Endpoint(door, Optional.empty());
+        return new Endpoint(door, Optional.empty(), NodeLink.UNCAPPED);
     }
 }

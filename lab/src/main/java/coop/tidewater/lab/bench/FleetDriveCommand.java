@@ -73,7 +73,7 @@ final class FleetDriveCommand implements Callable<Integer> {
         plan.cast().deriveKeys(share);
         List<Endpoint> endpoints = new ArrayList<>();
         for (int node = 0; node < plan.nodes(); node++) {
-            endpoints.add(new Endpoint(hosts.api(node).resolve(), hosts.api(node)));
+            endpoints.add(Endpoint.remote(hosts.api(node)));
         }
         Consumer<String> say = System.err::println;
         try (var clients =

@@ -2,11 +2,13 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.load.Cast;
 import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -54,13 +56,14 @@ final class Founder {
         try (Founding founding = Founding.inFolder(foundingState, FOUNDING_MILLIS)) {
             addAccounts(founding);
             addSpaces(founding);
+            addAbusers(founding);
             addOldPosts(founding);
             return founding.finish(plan.networkName(), roster(peerAddresses), Genesis.Discipline.STANDARD);
         }
     }
 
     private void addAccounts(Founding founding) {
-        for (int account = 0; account < cast.accounts(); account++) {
+        for (int account = 0; account < cast.honestAccounts(); account++) {
             int coop = account < population.people() ? population.coopOf(account) : 0;
             founding.addAccount(Account.member(cast.key(account).publicKey(), coop, cast.startingCredits(account)));
         }
@@ -78,6 +81,24 @@ final class Founder {
             founding.addSpace("race " + (race + 1), false);
             founding.grant(cast.rivalAdmin(race, 0), cast.raceSpace(race), Role.ADMIN);
             founding.grant(cast.rivalAdmin(race, 1), cast.raceSpace(race), Role.ADMIN);
+        }
+    }
+
+    private void addAbusers(Founding founding) {
+        for (int abuser = 0; abuser < plan.workload().abusers().size(); abuser++) {
+            Abuser.Attack attack = plan.workload().abusers().get(abuser).attack();
+            int coop = cast.coopOfAbuser(abuser);
+            for (int account : cast.accountsOfAbuser(abuser).toArray()) {
+                PublicKey key = cast.key(account).publicKey();
+                if (attack == Abuser.Attack.BLOAT) {
+                    // Once co-ops have budgets, this one's is that of population.sizeOf(population.medianCoop())
+                    // members.
+                    founding.addAccount(Account.steward(key, coop, 0));
+                } else {
+                    founding.addAccount(Account.member(key, coop, 0));
+                    founding.grant(account, Cast.ABUSED_SPACE, Role.MEMBER);
+                }
+            }
         }
     }
 

@@ -78,8 +78,10 @@ final class LocalNetwork implements AutoCloseable {
                 nodes.getLast().noteSyncs(shim);
             }
             boolean isSlowed = suffers(node, Fault.Slow.class);
-            endpoints.add(
-                    new Endpoint(isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(), api));
+            endpoints.add(new Endpoint(
+                    isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(),
+                    Optional.of(api),
+                    proxy.linkOf(node)));
         }
         if (!toPlay.isEmpty()) {
             var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);

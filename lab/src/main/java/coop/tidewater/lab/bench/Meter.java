@@ -17,9 +17,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** Reads one node's /metrics every second. Its totals run on through restarts. */
+/** Reads one node's /metrics every second, and more often while it comes back from a fault. Its totals run on through restarts. */
 final class Meter {
     private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration COMEBACK_PERIOD = Duration.ofMillis(200);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Pattern THREAD_SECONDS =
             Pattern.compile("commons_thread_cpu_seconds_total\\{thread=\"(.*)\"} (\\S+)");
@@ -27,16 +28,20 @@ final class Meter {
     private final HttpClient http;
     private final HttpRequest request;
     private final RunClock clock;
+    private final List<Double> faultEndSeconds;
     private final List<Usage.Sample> samples = new ArrayList<>();
     private final Semaphore requested = new Semaphore(0);
     private final Thread thread;
     private volatile boolean isStopping;
-    private Usage.Sample earlierLives = Usage.Sample.NONE;
-    private Usage.Sample previous = Usage.Sample.NONE;
+    private Usage.Totals earlierLives = Usage.Totals.NONE;
+    private Usage.Totals previous = Usage.Totals.NONE;
+    private int restarts;
+    private boolean answeredLast;
 
-    Meter(HttpClient http, Address api, RunClock clock) {
+    Meter(HttpClient http, Address api, RunClock clock, List<Double> faultEndSeconds) {
         this.http = http;
         this.clock = clock;
+        this.faultEndSeconds = faultEndSeconds;
         request = HttpRequest.newBuilder(URI.create("http://" + api + "/metrics"))
                 .timeout(TIMEOUT)
                 .build();
@@ -58,11 +63,17 @@ final class Meter {
         return new Usage(samples);
     }
 
+    /** Whether the node answered the last time. Ask only after {@link #usage}. */
+    boolean answeredLast() {
+        return answeredLast;
+    }
+
     private void watch() {
         try {
             sample();
             while (!isStopping) {
-                var _ = requested.tryAcquire(PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+                var _ = requested.tryAcquire(
+                        (isComingBack() ? COMEBACK_PERIOD : PERIOD).toMillis(), TimeUnit.MILLISECONDS);
                 sample();
             }
         } catch (InterruptedException stopped) {
@@ -70,34 +81,49 @@ final class Meter {
         }
     }
 
+    private boolean isComingBack() {
+        return faultEndSeconds.stream()
+                .anyMatch(end -> end <= clock.seconds() + PERIOD.toSeconds()
+                        && Double.isInfinite(new Usage(samples).secondsToVote(end)));
+    }
+
     private void sample() throws InterruptedException {
         try {
             HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-            if (response.statusCode() == 200) {
+            answeredLast = response.statusCode() == 200;
+            if (answeredLast) {
                 add(response.body());
             }
         } catch (IOException down) {
             // A node that is down or paused uses nothing that the next sample will not show.
+            answeredLast = false;
         }
     }
 
     private void add(String metrics) {
-        Usage.Sample sample = new Usage.Sample(
-                clock.seconds(),
+        var totals = new Usage.Totals(
                 sum(metrics, "process_cpu_seconds_total"),
-                sum(metrics, "process_resident_memory_bytes"),
                 sum(metrics, "commons_peer_sent_bytes_total"),
                 sum(metrics, "commons_peer_received_bytes_total"),
+                sum(metrics, "commons_api_sent_bytes_total"));
+        if (totals.cpuSeconds() < previous.cpuSeconds() || totals.sentBytes() < previous.sentBytes()) {
+            earlierLives = previous.plus(earlierLives);
+            restarts++;
+        }
+        previous = totals;
+        samples.add(new Usage.Sample(
+                clock.seconds(),
+                totals.plus(earlierLives),
+                restarts,
+                sum(metrics, "commons_halted") > 0,
+                sum(metrics, "commons_replica_total{what=\"events_created\"}"),
+                sum(metrics, "process_resident_memory_bytes"),
+                sum(metrics, "commons_disk_used_bytes"),
                 THREAD_SECONDS
                         .matcher(metrics)
                         .results()
                         .collect(toMap(found -> found.group(1), found -> Double.parseDouble(found.group(2)))),
-                sum(metrics, "jvm_gc_seconds_total"));
-        if (sample.cpuSeconds() < previous.cpuSeconds() || sample.sentBytes() < previous.sentBytes()) {
-            earlierLives = previous.after(earlierLives);
-        }
-        previous = sample;
-        samples.add(sample.after(earlierLives));
+                sum(metrics, "jvm_gc_seconds_total")));
     }
 
     private static double sum(String metrics, String name) {

@@ -55,8 +55,7 @@ final class Output {
                 "requests_share_a_message_within_ms",
                 Driver.TURN.plus(ClientMachine.LINGER).toMillis());
         options.putAll(runnerOptions);
-        Report report =
-                new Reporter(plan.workload(), plan.faults(), records).report(plan.nodes(), options, Shell.commit());
+        Report report = new Reporter(plan.cast().population(), plan.faults(), records).report(options, Shell.commit());
         if (json != null) {
             Files.writeString(json, Json.write(report));
         }

@@ -39,10 +39,11 @@ final class PlanOptions {
         }
         OptionalDouble state = stateGigabytes == null ? OptionalDouble.empty() : OptionalDouble.of(stateGigabytes);
         Workload unscaled = Workload.read(workload);
-        if (unscaled.hasDevices()
-                || unscaled.hasBulkPayments()
-                || !unscaled.abusers().isEmpty()) {
-            throw new WorkloadException(workload + ": the runner does not support devices, bulk or abusers yet");
+        if (unscaled.hasDevices()) {
+            throw new WorkloadException(workload + ": the runner does not support \"devices\" yet");
+        }
+        if (unscaled.hasBulkPayments()) {
+            throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
         }
         return Plan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
     }

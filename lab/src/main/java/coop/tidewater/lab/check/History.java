@@ -54,14 +54,23 @@ public final class History {
     }
 
     /** Records an action's first sending, and returns its entry. */
-    @SuppressWarnings("EnumOrdinal") // It never leaves this process.
     public int sent(Hash id, Nature nature, double seconds) {
+        return add(id.first(), nature, seconds);
+    }
+
+    /** Records, after the run, the first 64 bits of the id of an action whose sender kept no receipt. */
+    public void sentByAbuser(long id) {
+        add(id, Nature.MAY_BE_REJECTED, Double.NaN);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It never leaves this process.
+    private int add(long id, Nature nature, double seconds) {
         int slot = size % PAGE_ENTRIES;
         if (slot == 0) {
             pages.add(new Page());
         }
         Page page = pages.getLast();
-        page.id[slot] = id.first();
+        page.id[slot] = id;
         page.nature[slot] = (byte) nature.ordinal();
         page.sentSeconds[slot] = (float) seconds;
         return size++;

@@ -31,6 +31,11 @@ public final class NodeCheck {
                 "node %d never proved that it had reached the final position, %d".formatted(node, finalPosition));
     }
 
+    /** @param how such as "halted" */
+    public void stoppedUnderAbuse(int node, String how) {
+        findings.add(Promise.P7, "node %d %s after an abuser had begun".formatted(node, how));
+    }
+
     public void neverServedAgain(int node, String fault) {
         findings.add(Promise.P6, "node %d gave no receipt and current read after its %s".formatted(node, fault));
     }

@@ -37,6 +37,15 @@ public final class OrderCheck {
         return ordered.cardinality();
     }
 
+    /** How many of the entries in this range took a position. */
+    public int orderedAmong(int fromEntry, int toEntry) {
+        return ordered.get(fromEntry, toEntry).cardinality();
+    }
+
+    public int succeededAmong(int fromEntry, int toEntry) {
+        return succeeded.get(fromEntry, toEntry).cardinality();
+    }
+
     public void finish(long finalPosition, List<Outage> outages) {
         if (finalPosition < history.highestPosition()) {
             findings.add(

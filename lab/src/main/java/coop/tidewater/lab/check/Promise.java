@@ -14,6 +14,8 @@ public enum Promise {
     P5,
     /** A fault costs time, never a right answer: every honest node serves again and reaches the final position. */
     P6,
+    /** No client or member can stop a node: none exits or halts while an abuser acts, or afterwards. */
+    P7,
     CREDITS_CONSERVED;
 
     /** Its name in a report. */

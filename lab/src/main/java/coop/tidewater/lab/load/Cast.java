@@ -1,5 +1,6 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Population;
@@ -17,10 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every account of a run, with its key. First come the population's people, then the single-use accounts of the double spends,
- * the pairs of admins of the role races, and one account for probing each node. The keys derive from the workload's seed, so
+ * the pairs of admins of the role races, one account for probing each node, and the abusers' accounts. The keys derive from the workload's seed, so
  * every machine knows them, and they are good for nothing else.
  */
 public final class Cast {
+    /** The busiest space, in which an abuser who posts is a member. */
+    public static final int ABUSED_SPACE = 0;
+
+    /** A co-op without a seat has no operator's account, so it is founded with the stewards that its operator would appoint. */
+    private static final int STEWARDS_OF_AN_ABUSER = 64;
+
     /** A Poisson count passes its mean by this many deviations about once in 10^15 runs. */
     private static final int SPARE_DEVIATIONS = 8;
 
@@ -47,7 +54,7 @@ public final class Cast {
     }
 
     public int accounts() {
-        return prober(population.nodes());
+        return firstAccountOfAbuser(workload().abusers().size());
     }
 
     public int doubleSpends() {
@@ -75,7 +82,32 @@ public final class Cast {
         return rivalAdmin(roleRaces, 0) + node;
     }
 
+    /** @param abuser its index in the workload's list */
+    public IntStream accountsOfAbuser(int abuser) {
+        return IntStream.range(firstAccountOfAbuser(abuser), firstAccountOfAbuser(abuser + 1));
+    }
+
+    /** An abuser with a co-op of its own gets a number that is neither a co-op's of the population nor a seat's. */
+    public int coopOfAbuser(int abuser) {
+        if (workload().abusers().get(abuser).attack() != Abuser.Attack.BLOAT) {
+            return population.largestCoop();
+        }
+        long earlier = workload().abusers().stream()
+                .limit(abuser)
+                .filter(other -> other.attack() == Abuser.Attack.BLOAT)
+                .count();
+        return Math.max(workload().coops(), population.nodes()) + (int) earlier;
+    }
+
+    /** The accounts before the abusers'. */
+    public int honestAccounts() {
+        return prober(population.nodes());
+    }
+
     public long startingCredits(int account) {
+        if (account >= honestAccounts()) {
+            return 0;
+        }
         return account >= spender(0) && account < spender(doubleSpends) ? 1 : Population.STARTING_CREDITS;
     }
 
@@ -117,6 +149,18 @@ public final class Cast {
             bytes += post.bodyBytes();
         }
         return count;
+    }
+
+    private int firstAccountOfAbuser(int abuser) {
+        return honestAccounts()
+                + workload().abusers().stream()
+                        .limit(abuser)
+                        .mapToInt(earlier -> switch (earlier.attack()) {
+                            case UNREAD, BAD_SIGNATURES, DOWNLOADS, CONNECTIONS -> 0;
+                            case POSTS, ACTIONS -> 1;
+                            case BLOAT -> STEWARDS_OF_AN_ABUSER;
+                        })
+                        .sum();
     }
 
     private int mostTriggered(ToDoubleFunction<Hostile> probability) {

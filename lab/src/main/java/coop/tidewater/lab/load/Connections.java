@@ -43,6 +43,15 @@ public final class Connections {
         return isPlayed.test(node);
     }
 
+    /** How many have been opened so far, counting those that replaced lost ones. */
+    public long opened() {
+        return byNode.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .mapToLong(NodeClient::connectionsOpened)
+                .sum();
+    }
+
     public NodeClient to(int node) {
         List<NodeClient> all = allTo(node);
         return all.get(Math.floorMod(System.nanoTime() / Driver.TURN.toNanos(), all.size()));

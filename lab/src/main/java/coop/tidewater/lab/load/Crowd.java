@@ -141,20 +141,21 @@ final class Crowd {
     }
 
     private void read(Cue.Read cue) {
+        Waits waits = tally.readsByPhase().get(cue.due().phase());
         long minPosition = recorder.positionSeenBy(cue.signer());
         errands.start(cue.due().seconds(), traffic(cue.due()).retry(), cue.node(), new Errands.Task() {
             @Override
             public void attempt(int node, Errand errand) {
                 recorder.read(cue.signer(), cue.query(), minPosition, node, answer -> {
                     if (errand.finish(answer.seconds())) {
-                        tally.reads().add(answer.seconds() - cue.due().seconds());
+                        waits.add(answer.seconds() - cue.due().seconds());
                     }
                 });
             }
 
             @Override
             public void gaveUp() {
-                tally.reads().add(Double.POSITIVE_INFINITY);
+                waits.add(Double.POSITIVE_INFINITY);
             }
         });
     }

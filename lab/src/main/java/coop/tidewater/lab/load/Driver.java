@@ -79,7 +79,8 @@ public final class Driver implements AutoCloseable {
         return new Performance(
                 tally,
                 payRuns.stream().map(PayRun::payout).toList(),
-                probes.stream().map(Probe::comeback).toList());
+                probes.stream().map(Probe::comeback).toList(),
+                clock.seconds());
     }
 
     @Override
@@ -118,7 +119,7 @@ public final class Driver implements AutoCloseable {
 
     private void reportProgress(Loop loop, double seconds, Consumer<String> progress) {
         loop.at(seconds, () -> {
-            Waits waits = tally.overall();
+            Waits waits = Waits.sum(tally.byPhase());
             progress.accept("%.0f s: %,d receipted, %,d given up, %,d retries; p99 so far %.0f ms"
                     .formatted(
                             seconds,

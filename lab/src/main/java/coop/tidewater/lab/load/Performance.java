@@ -3,8 +3,8 @@ package coop.tidewater.lab.load;
 import java.util.List;
 import java.util.OptionalDouble;
 
-/** How one share of the load went. */
-public record Performance(Tally tally, List<Payout> payouts, List<Comeback> comebacks) {
+/** How one share of the load went, and when it had drained. */
+public record Performance(Tally tally, List<Payout> payouts, List<Comeback> comebacks, double endSeconds) {
 
     /** One treasury's part of a batch, timed from the batch's start to its last receipt. */
     public record Payout(int batch, int payees, int paid, double seconds) {}

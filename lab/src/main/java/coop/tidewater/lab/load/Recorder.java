@@ -12,6 +12,7 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ final class Recorder {
     private static final int RECENT_BLOCKS = 1024;
 
     /** An action that is in the history. */
-    record Sent(Action action, int entry) {}
+    record Sent(Action action, int entry, History.Nature nature) {}
 
     /** A verified answer, who gave it, and when it had been verified. */
     record Answer<T>(T value, int node, double seconds) {}
@@ -40,6 +41,7 @@ final class Recorder {
     private final Tally tally;
     private final History history;
     private final long[] positionSeenBy;
+    private final BitSet refusedForQuota = new BitSet();
     private final BlockHeader[] recentBlocks = new BlockHeader[RECENT_BLOCKS];
     private final Map<Problem.Code, String> problemNames = new EnumMap<>(Problem.Code.class);
 
@@ -61,7 +63,7 @@ final class Recorder {
 
     /** Call it just before the action is first submitted. */
     Sent enter(Action action, History.Nature nature) {
-        return new Sent(action, history.sent(action.id(), nature, loop.seconds()));
+        return new Sent(action, history.sent(action.id(), nature, loop.seconds()), nature);
     }
 
     void raced(Sent sent, Sent rival) {
@@ -90,11 +92,15 @@ final class Recorder {
                             sent.action().signer(),
                             receipt.position(),
                             receipt.block().header());
+                    noteQuota(sent, receipt.outcome().verdict());
                     receipted.accept(answer);
                 },
                 failure -> {
                     if (failure instanceof ActionClosedException) {
                         history.refusedAsUsed(sent.entry());
+                    }
+                    if (stage.faults().isHonest(node)) {
+                        noteQuota(sent, failure.code());
                     }
                     failed.accept(failure);
                 });
@@ -149,6 +155,14 @@ final class Recorder {
             history.wrongAnswer(node, failure.problem().detail());
         }
         return failure;
+    }
+
+    private void noteQuota(Sent sent, Enum<?> reason) {
+        boolean isHonest = sent.nature() != History.Nature.RACER && sent.nature() != History.Nature.FORGED;
+        if (isHonest && reason.name().contains("QUOTA") && !refusedForQuota.get(sent.entry())) {
+            refusedForQuota.set(sent.entry());
+            tally.count(Tally.REFUSED_FOR_QUOTA);
+        }
     }
 
     private void saw(long signer, long position, BlockHeader block) {

@@ -16,6 +16,10 @@ public record RunClock(long originNanos) {
         return (System.nanoTime() - originNanos) / NANOS_PER_SECOND;
     }
 
+    public Instant instantAt(double seconds) {
+        return Instant.now().plusNanos((long) ((seconds - seconds()) * NANOS_PER_SECOND));
+    }
+
     public void sleepUntil(double seconds) throws InterruptedException {
         Thread.sleep(Duration.ofNanos((long) ((seconds - seconds()) * NANOS_PER_SECOND)));
     }

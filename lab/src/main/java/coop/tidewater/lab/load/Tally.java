@@ -21,9 +21,11 @@ public record Tally(
         List<Waits> byCoop,
         Waits healthyEntry,
         Waits sparedEntry,
-        Waits reads,
+        List<Waits> readsByPhase,
         Waits lateness,
         Map<String, Long> counts) {
+    /** Counts each action of the mix or of a batch once, however often it was refused. */
+    public static final String REFUSED_FOR_QUOTA = "refused for quota";
 
     public static Tally empty(Workload workload) {
         int phases = workload.phases().size();
@@ -33,20 +35,15 @@ public record Tally(
                 several(workload.coops()),
                 new Waits(),
                 new Waits(),
-                new Waits(),
+                several(phases),
                 new Waits(),
                 new TreeMap<>());
-    }
-
-    public Waits overall() {
-        Waits overall = new Waits();
-        byPhase.forEach(overall::add);
-        return overall;
     }
 
     public void add(Tally other) {
         for (int phase = 0; phase < byPhase.size(); phase++) {
             byPhase.get(phase).add(other.byPhase.get(phase));
+            readsByPhase.get(phase).add(other.readsByPhase.get(phase));
             receiptsByPhase[phase] += other.receiptsByPhase[phase];
         }
         for (int coop = 0; coop < byCoop.size(); coop++) {
@@ -54,7 +51,6 @@ public record Tally(
         }
         healthyEntry.add(other.healthyEntry);
         sparedEntry.add(other.sparedEntry);
-        reads.add(other.reads);
         lateness.add(other.lateness);
         other.counts.forEach((what, count) -> counts.merge(what, count, Long::sum));
     }

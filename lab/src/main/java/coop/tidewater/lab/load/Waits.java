@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -31,6 +32,12 @@ public final class Waits {
         ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
         int length = micros.encodeIntoCompressedByteBuffer(buffer);
         return new Saved(Arrays.copyOf(buffer.array(), length), givenUp);
+    }
+
+    public static Waits sum(Collection<Waits> parts) {
+        Waits sum = new Waits();
+        parts.forEach(sum::add);
+        return sum;
     }
 
     public void add(double seconds) {

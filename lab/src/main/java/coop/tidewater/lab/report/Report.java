@@ -6,7 +6,7 @@ import coop.tidewater.lab.load.Waits;
 import java.util.List;
 import java.util.Map;
 
-/** A run's result, field for field as it is written in JSON. docs/BENCHMARKS.md explains each. */
+/** A run's result, field for field as it is written in JSON. docs/WORKLOADS.md explains each. */
 public record Report(
         String workload,
         int nodes,
@@ -15,6 +15,7 @@ public record Report(
         long offered,
         long receipted,
         long givenUp,
+        long refusedForQuota,
         Percentiles waitMs,
         List<Phase> phases,
         Percentiles healthyEntryWaitMs,
@@ -24,13 +25,16 @@ public record Report(
         long reads,
         long readsGivenUp,
         List<Batch> batches,
+        long connectionsOpened,
         Spread nodeCores,
         Map<String, Double> busiestNodeCoresByThread,
         Spread nodePausedShare,
         Spread nodeRssMb,
         Spread nodeMbitOut,
         Spread nodeMbitIn,
+        Spread nodeMbitOutToClients,
         List<Fault> faults,
+        List<Abuse> abusers,
         Percentiles generatorLatenessMs,
         Map<String, Long> counts,
         long finalPosition,
@@ -46,7 +50,9 @@ public record Report(
     public record Phase(
             @JsonProperty("offered_per_s") double offeredPerSecond,
             @JsonProperty("receipted_per_s") double receiptedPerSecond,
-            Percentiles waitMs) {}
+            Percentiles waitMs,
+            Percentiles readMs,
+            Spread nodeDiskMb) {}
 
     /** {@code seconds} is that of the slowest treasury, and infinite unless everyone was paid. */
     public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {}
@@ -59,7 +65,11 @@ public record Report(
             List<Integer> nodes,
             int nodesWanted,
             double secondsToServe,
+            double secondsToVote,
             double catchUpMb) {}
+
+    /** @param achieved its connections, requests, bytes, answers and refusals, and what the final order holds of its actions */
+    public record Abuse(@JsonProperty("do") String attack, List<Integer> nodes, Map<String, Long> achieved) {}
 
     public boolean keptEveryPromise() {
         return violations.isEmpty();

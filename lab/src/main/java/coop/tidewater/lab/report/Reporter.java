@@ -9,43 +9,50 @@ import coop.tidewater.lab.load.Waits;
 import coop.tidewater.lab.report.Report.Percentiles;
 import coop.tidewater.lab.report.Report.Spread;
 import coop.tidewater.lab.report.ShareRecord.Recovery;
+import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.FaultPlan;
+import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Merges the records of all of a run's shares into its {@link Report}. */
 public final class Reporter {
+    private final Population population;
     private final Workload workload;
     private final FaultPlan faults;
     private final List<ShareRecord> records;
     private final Tally tally;
 
-    public Reporter(Workload workload, FaultPlan faults, List<ShareRecord> records) {
-        this.workload = workload;
+    public Reporter(Population population, FaultPlan faults, List<ShareRecord> records) {
+        this.population = population;
+        workload = population.workload();
         this.faults = faults;
         this.records = records;
         tally = Tally.empty(workload);
         records.forEach(record -> tally.add(record.tally()));
     }
 
-    public Report report(int nodes, Map<String, Object> options, String commit) {
-        Waits waits = tally.overall();
+    public Report report(Map<String, Object> options, String commit) {
+        Waits waits = Waits.sum(tally.byPhase());
+        Waits reads = Waits.sum(tally.readsByPhase());
         List<Violation> violations = violations();
         return new Report(
                 workload.name(),
-                nodes,
+                population.nodes(),
                 options,
                 commit,
                 waits.count(),
                 waits.count() - waits.givenUp(),
                 waits.givenUp(),
+                tally.counts().getOrDefault(Tally.REFUSED_FOR_QUOTA, 0L),
                 Percentiles.of(waits),
                 IntStream.range(0, workload.phases().size())
                         .mapToObj(this::phase)
@@ -56,12 +63,13 @@ public final class Reporter {
                         .mapToDouble(coop -> coop.millisAt(99))
                         .max()
                         .orElse(0),
-                Percentiles.of(tally.reads()),
-                tally.reads().count(),
-                tally.reads().givenUp(),
+                Percentiles.of(reads),
+                reads.count(),
+                reads.givenUp(),
                 IntStream.range(0, workload.batches().size())
                         .mapToObj(this::batch)
                         .toList(),
+                records.stream().mapToLong(ShareRecord::connectionsOpened).sum(),
                 cost(Usage.Cost::cores),
                 records.stream()
                         .flatMap(record -> record.costs().stream())
@@ -72,8 +80,12 @@ public final class Reporter {
                 cost(Usage.Cost::residentMegabytes),
                 cost(Usage.Cost::megabitsOut),
                 cost(Usage.Cost::megabitsIn),
+                cost(Usage.Cost::megabitsToClients),
                 IntStream.range(0, workload.faults().size())
                         .mapToObj(this::fault)
+                        .toList(),
+                IntStream.range(0, workload.abusers().size())
+                        .mapToObj(this::abuse)
                         .toList(),
                 Percentiles.of(tally.lateness()),
                 tally.counts(),
@@ -89,7 +101,11 @@ public final class Reporter {
         double seconds = workload.phases().get(phase).seconds();
         Waits waits = tally.byPhase().get(phase);
         return new Report.Phase(
-                waits.count() / seconds, tally.receiptsByPhase()[phase] / seconds, Percentiles.of(waits));
+                waits.count() / seconds,
+                tally.receiptsByPhase()[phase] / seconds,
+                Percentiles.of(waits),
+                Percentiles.of(tally.readsByPhase().get(phase)),
+                cost(cost -> cost.diskMegabytesByPhase().get(phase)));
     }
 
     private Report.Batch batch(int batch) {
@@ -118,8 +134,18 @@ public final class Reporter {
                 strike.wanted(),
                 spread(recoveries.stream().mapToDouble(Recovery::secondsToServe))
                         .max(),
+                spread(recoveries.stream().mapToDouble(Recovery::secondsToVote)).max(),
                 spread(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes))
                         .max());
+    }
+
+    private Report.Abuse abuse(int index) {
+        Abuser abuser = workload.abusers().get(index);
+        Map<String, Long> achieved = new TreeMap<>();
+        records.forEach(
+                record -> record.abuses().get(index).forEach((deed, count) -> achieved.merge(deed, count, Long::sum)));
+        achieved.values().removeIf(count -> count == 0);
+        return new Report.Abuse(abuser.name(), abuser.targets(population), achieved);
     }
 
     private Spread cost(ToDoubleFunction<Usage.Cost> measure) {

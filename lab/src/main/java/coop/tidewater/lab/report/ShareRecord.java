@@ -13,6 +13,7 @@ import java.util.Map;
  *
  * @param plan names the workload, scaling and number of nodes that it ran
  * @param network the id of the network that it ran them against
+ * @param abuses what each of the workload's abusers did from this machine
  */
 public record ShareRecord(
         String plan,
@@ -22,11 +23,13 @@ public record ShareRecord(
         List<Payout> payouts,
         List<Recovery> recoveries,
         List<Usage.Cost> costs,
+        List<Map<String, Long>> abuses,
+        long connectionsOpened,
         Order order,
         List<Violation> violations) {
 
     /** One node's return from one fault. */
-    public record Recovery(int fault, double secondsToServe, double fetchedMegabytes) {}
+    public record Recovery(int fault, double secondsToServe, double secondsToVote, double fetchedMegabytes) {}
 
     /**
      * The final order as this machine saw it.

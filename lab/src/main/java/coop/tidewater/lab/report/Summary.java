@@ -31,10 +31,11 @@ public final class Summary {
             Report.Phase phase = report.phases().get(index);
             row(
                     "phase " + (index + 1),
-                    "%,.0f/s offered, %,.0f/s receipted; %s",
+                    "%,.0f/s offered, %,.0f/s receipted; %s; reads' p99 %.0f ms",
                     phase.offeredPerSecond(),
                     phase.receiptedPerSecond(),
-                    text(phase.waitMs()));
+                    text(phase.waitMs()),
+                    phase.readMs().p99());
         }
         row("all actions", "%s; worst co-op's p99 %.0f ms", text(report.waitMs()), report.worstCoopP99Ms());
         row("healthy entry", "%s", text(report.healthyEntryWaitMs()));
@@ -43,6 +44,7 @@ public final class Summary {
         for (Report.Batch batch : report.batches()) {
             row("batch", "%,d of %,d paid in %.1f s", batch.paid(), batch.payees(), batch.seconds());
         }
+        report.abusers().forEach(abuse -> row(abuse.attack(), "against nodes %s: %s", abuse.nodes(), abuse.achieved()));
         row("counts", "%s", report.counts());
         row("generator late", "%s", text(report.generatorLatenessMs()));
     }
@@ -60,9 +62,11 @@ public final class Summary {
         row("node memory", "%s", text(report.nodeRssMb(), "%.0f MB"));
         row(
                 "node traffic",
-                "out: %s; in: %s",
+                "out: %s; in: %s; to clients: %s",
                 text(report.nodeMbitOut(), "%.1f Mbit/s"),
-                text(report.nodeMbitIn(), "%.1f Mbit/s"));
+                text(report.nodeMbitIn(), "%.1f Mbit/s"),
+                text(report.nodeMbitOutToClients(), "%.1f Mbit/s"));
+        row("node disk", "%s at the end", text(report.phases().getLast().nodeDiskMb(), "%.0f MB"));
         for (Report.Fault fault : report.faults()) {
             String cut = fault.nodes().size() < fault.nodesWanted() ? " (cut from " + fault.nodesWanted() + ")" : "";
             if (fault.secondsToServe() == 0) {
@@ -72,11 +76,12 @@ public final class Summary {
             }
             row(
                     fault.effect(),
-                    "nodes %s%s served %.1f s after it ended, having fetched %.1f MB",
+                    "nodes %s%s served %.1f s after it ended, having fetched %.1f MB, and voted after %.1f s",
                     fault.nodes(),
                     cut,
                     fault.secondsToServe(),
-                    fault.catchUpMb());
+                    fault.catchUpMb(),
+                    fault.secondsToVote());
         }
     }
 

@@ -1,10 +1,12 @@
 package coop.tidewater.lab.report;
 
+import coop.tidewater.lab.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** What one node used over a run, as samples of running totals, oldest first. */
 public record Usage(List<Sample> samples) {
@@ -12,47 +14,89 @@ public record Usage(List<Sample> samples) {
     private static final double BYTES_PER_MEGABYTE = 1e6;
     private static final double BYTES_PER_MEGABIT = BYTES_PER_MEGABYTE / Byte.SIZE;
 
-    /** The bytes are those exchanged with other nodes. The seconds by thread and paused are the present process's alone. */
-    public record Sample(
-            double seconds,
-            double cpuSeconds,
-            double residentBytes,
-            double sentBytes,
-            double receivedBytes,
-            Map<String, Double> threadSeconds,
-            double pausedSeconds) {
-        public static final Sample NONE = new Sample(0, 0, 0, 0, 0, Map.of(), 0);
+    /** Over all of a node's processes. {@code sentBytes} and {@code receivedBytes} are those exchanged with other nodes. */
+    public record Totals(double cpuSeconds, double sentBytes, double receivedBytes, double bytesToClients) {
+        public static final Totals NONE = new Totals(0, 0, 0, 0);
 
-        /** With the totals of the node's earlier processes added. */
-        public Sample after(Sample earlier) {
-            return new Sample(
-                    seconds,
-                    cpuSeconds + earlier.cpuSeconds,
-                    residentBytes,
-                    sentBytes + earlier.sentBytes,
-                    receivedBytes + earlier.receivedBytes,
-                    threadSeconds,
-                    pausedSeconds);
+        public Totals plus(Totals other) {
+            return new Totals(
+                    cpuSeconds + other.cpuSeconds,
+                    sentBytes + other.sentBytes,
+                    receivedBytes + other.receivedBytes,
+                    bytesToClients + other.bytesToClients);
         }
     }
 
-    /** Means over one stretch of the run, but the peak of memory over all of it. */
+    /** All that follows {@code restarts} is the present process's alone. */
+    public record Sample(
+            double seconds,
+            Totals totals,
+            int restarts,
+            boolean isHalted,
+            double eventsCreated,
+            double residentBytes,
+            double diskBytes,
+            Map<String, Double> threadSeconds,
+            double pausedSeconds) {}
+
+    /** Means over the phase with the highest rate, but the peak of memory over all of the run, and the disk at each phase's end. */
     public record Cost(
             double cores,
             double residentMegabytes,
             double megabitsOut,
             double megabitsIn,
+            double megabitsToClients,
             Map<String, Double> coresByThread,
-            double pausedShare) {}
+            double pausedShare,
+            List<Double> diskMegabytesByPhase) {}
 
-    public Cost cost(double fromSeconds, double toSeconds) {
+    /** @param endSeconds when the load had drained: what the checks cost after that is left out */
+    public Cost cost(Workload workload, double endSeconds) {
+        double fromSeconds = workload.startSeconds(workload.peakPhase());
+        double toSeconds = workload.startSeconds(workload.peakPhase() + 1);
         return new Cost(
-                rate(Sample::cpuSeconds, fromSeconds, toSeconds),
-                samples.stream().mapToDouble(Sample::residentBytes).max().orElse(0) / BYTES_PER_MEGABYTE,
-                rate(Sample::sentBytes, fromSeconds, toSeconds) / BYTES_PER_MEGABIT,
-                rate(Sample::receivedBytes, fromSeconds, toSeconds) / BYTES_PER_MEGABIT,
+                rate(sample -> sample.totals().cpuSeconds(), fromSeconds, toSeconds),
+                samples.stream()
+                                .filter(sample -> sample.seconds() <= endSeconds)
+                                .mapToDouble(Sample::residentBytes)
+                                .max()
+                                .orElse(0)
+                        / BYTES_PER_MEGABYTE,
+                rate(sample -> sample.totals().sentBytes(), fromSeconds, toSeconds) / BYTES_PER_MEGABIT,
+                rate(sample -> sample.totals().receivedBytes(), fromSeconds, toSeconds) / BYTES_PER_MEGABIT,
+                rate(sample -> sample.totals().bytesToClients(), fromSeconds, toSeconds) / BYTES_PER_MEGABIT,
                 coresByThread(fromSeconds, toSeconds),
-                Math.max(0, rate(Sample::pausedSeconds, fromSeconds, toSeconds)));
+                Math.max(0, rate(Sample::pausedSeconds, fromSeconds, toSeconds)),
+                IntStream.rangeClosed(1, workload.phases().size())
+                        .mapToObj(phase -> samples.isEmpty()
+                                ? 0
+                                : lastBefore(workload.startSeconds(phase)).diskBytes() / BYTES_PER_MEGABYTE)
+                        .toList());
+    }
+
+    /** From a fault's end until the first sample that is sure to show an event made since, so never too little. Infinite if none does. */
+    public double secondsToVote(double endSeconds) {
+        if (samples.isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        int restartsBefore = lastBefore(endSeconds).restarts();
+        double eventsBefore = firstAfter(endSeconds).eventsCreated();
+        return samples.stream()
+                .filter(sample -> sample.seconds() >= endSeconds)
+                .filter(sample -> sample.eventsCreated() > (sample.restarts() > restartsBefore ? 0 : eventsBefore))
+                .mapToDouble(sample -> sample.seconds() - endSeconds)
+                .findFirst()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    public boolean wasHaltedAfter(double seconds) {
+        return samples.stream().anyMatch(sample -> sample.seconds() >= seconds && sample.isHalted());
+    }
+
+    public int restartsAfter(double seconds) {
+        return samples.isEmpty()
+                ? 0
+                : samples.getLast().restarts() - lastBefore(seconds).restarts();
     }
 
     private Map<String, Double> coresByThread(double fromSeconds, double toSeconds) {
@@ -70,8 +114,8 @@ public record Usage(List<Sample> samples) {
     public double megabytesReceived(double fromSeconds, double toSeconds) {
         return samples.isEmpty()
                 ? 0
-                : (firstAfter(toSeconds).receivedBytes()
-                                - lastBefore(fromSeconds).receivedBytes())
+                : (firstAfter(toSeconds).totals().receivedBytes()
+                                - lastBefore(fromSeconds).totals().receivedBytes())
                         / BYTES_PER_MEGABYTE;
     }
 

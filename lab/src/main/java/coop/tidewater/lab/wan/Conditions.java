@@ -47,6 +47,12 @@ public record Conditions(boolean wide, Map<Integer, Slowdown> slowed, List<Set<I
                 .orElse(0);
     }
 
+    /** The cap on a node's link, each way. */
+    double megabitsPerSecondOf(int node) {
+        double cap = wide ? Sites.NODE_MEGABITS_PER_SECOND : Double.POSITIVE_INFINITY;
+        return Math.min(cap, slowed.getOrDefault(node, NOT_SLOWED).megabitsPerSecond());
+    }
+
     Route route(int from, int to) {
         boolean crossesSites = wide && from != CLIENTS && to != CLIENTS;
         double oneWayMillis = crossesSites ? Sites.roundTripMillis(from, to) / 2.0 : 0;

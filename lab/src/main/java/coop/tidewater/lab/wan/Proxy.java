@@ -49,6 +49,10 @@ public final class Proxy implements AutoCloseable {
         return (InetSocketAddress) listener.getLocalAddress();
     }
 
+    public NodeLink linkOf(int node) {
+        return new NodeLink(ends.computeIfAbsent(node, Door.End::new), () -> conditions);
+    }
+
     public void impose(Conditions newConditions) {
         conditions = newConditions;
     }

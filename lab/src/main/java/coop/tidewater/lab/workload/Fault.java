@@ -55,6 +55,14 @@ public record Fault(double atSeconds, double forSeconds, Effect effect, BigDecim
         return effect instanceof Lie;
     }
 
+    /** Whether a new process takes over at its end. */
+    public boolean restarts() {
+        return switch (effect) {
+            case Kill _, PowerLoss _, OldDisk _, Wipe _, Leave _ -> true;
+            default -> false;
+        };
+    }
+
     /** The effect as a workload file spells it. */
     public String name() {
         return switch (effect) {

@@ -72,6 +72,18 @@ public final class Population {
         return membersOfCoop[coop].clone();
     }
 
+    public int sizeOf(int coop) {
+        return membersOfCoop[coop].length;
+    }
+
+    public int largestCoop() {
+        return coopsBySize().getFirst();
+    }
+
+    public int medianCoop() {
+        return coopsBySize().get(workload.coops() / 2);
+    }
+
     public int homeMembers(int node) {
         return IntStream.iterate(node, coop -> coop < workload.coops(), coop -> coop + nodes)
                 .map(coop -> membersOfCoop[coop].length)
@@ -105,16 +117,23 @@ public final class Population {
         return index == othersIn(space) ? adminOf(space) : otherIn(space, index);
     }
 
-    int sender(int rank) {
+    public int sender(int rank) {
         return senderByRank[rank];
     }
 
-    int recipient(int rank) {
+    public int recipient(int rank) {
         return recipientByRank[rank];
     }
 
     int node(int rank) {
         return nodeByRank[rank];
+    }
+
+    private List<Integer> coopsBySize() {
+        return IntStream.range(0, workload.coops())
+                .boxed()
+                .sorted(Comparator.comparingInt(coop -> -sizeOf(coop)))
+                .toList();
     }
 
     private static int[] drawCoops(Workload workload) {

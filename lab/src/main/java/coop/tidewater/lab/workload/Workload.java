@@ -92,8 +92,9 @@ public record Workload(
         return batches.stream().anyMatch(Batch::bulk);
     }
 
-    public boolean has(Abuser.Attack attack) {
-        return abusers.stream().anyMatch(abuser -> abuser.attack() == attack);
+    /** When the first abuser begins; infinite if there is none. */
+    public double abuseSeconds() {
+        return abusers.stream().mapToDouble(Abuser::atSeconds).min().orElse(Double.POSITIVE_INFINITY);
     }
 
     public double longestGiveUpSeconds() {

@@ -28,10 +28,14 @@ class BenchTest {
                 .isPositive()
                 .isEqualTo(report.at("/batches/0/payees").asLong());
         assertThat(report.get("promises").propertyNames())
-                .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "credits_conserved");
+                .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "P7", "credits_conserved");
         assertThat(report.get("faults"))
                 .hasSize(4)
-                .allMatch(fault -> fault.get("seconds_to_serve").asDouble() > 0);
+                .allMatch(fault -> fault.get("seconds_to_serve").asDouble() > 0)
+                .allMatch(fault -> Double.isFinite(fault.get("seconds_to_vote").asDouble()));
+        assertThat(report.at("/phases/0/node_disk_mb/max").asDouble()).isPositive();
+        assertThat(report.at("/phases/0/read_ms/p50").asDouble()).isPositive();
+        assertThat(report.get("connections_opened").asLong()).isPositive();
         assertThat(report.get("counts").propertyNames())
                 .as("the rare paths ran")
                 .contains(

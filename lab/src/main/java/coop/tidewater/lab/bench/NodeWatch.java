@@ -1,0 +1,107 @@
+package coop.tidewater.lab.bench;
+
+import coop.tidewater.lab.check.NodeCheck;
+import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.load.RunClock;
+import coop.tidewater.lab.report.ShareRecord;
+import coop.tidewater.lab.report.Usage;
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.FaultPlan;
+import coop.tidewater.node.config.Address;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Watches a share's nodes by their metrics, from the start to the last check: what they use, how they come back, and P7. */
+final class NodeWatch implements AutoCloseable {
+    private final Plan plan;
+    private final NodeCheck check;
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Map<Integer, Meter> meters = new TreeMap<>();
+    private final Map<Integer, Usage> usages = new TreeMap<>();
+
+    NodeWatch(Plan plan, NodeCheck check) {
+        this.plan = plan;
+        this.check = check;
+    }
+
+    void begin(int node, Address api, RunClock clock) {
+        List<Double> faultEnds = faultsOf(node)
+                .filter(fault -> !fault.lies())
+                .map(Fault::endSeconds)
+                .toList();
+        meters.put(node, new Meter(http, api, clock, faultEnds));
+    }
+
+    void sampleNow(int node) {
+        Objects.requireNonNull(meters.get(node)).sampleNow();
+    }
+
+    void finish() throws InterruptedException {
+        meters.values().forEach(Meter::stop);
+        for (var meter : meters.entrySet()) {
+            usages.put(meter.getKey(), meter.getValue().usage());
+            if (!plan.workload().abusers().isEmpty() && plan.faults().isHonest(meter.getKey())) {
+                checkSurvival(meter.getKey(), meter.getValue().answeredLast());
+            }
+        }
+    }
+
+    List<Usage.Cost> costs(double endSeconds) {
+        return usages.values().stream()
+                .map(usage -> usage.cost(plan.workload(), endSeconds))
+                .toList();
+    }
+
+    ShareRecord.Recovery recovery(Performance.Comeback comeback) {
+        Fault fault = plan.workload().faults().get(comeback.fault());
+        double served = comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY);
+        if (comeback.servedSeconds().isEmpty()) {
+            check.neverServedAgain(comeback.node(), fault.name());
+        }
+        Usage usage = usageOf(comeback.node());
+        return new ShareRecord.Recovery(
+                comeback.fault(),
+                served - fault.endSeconds(),
+                usage.secondsToVote(fault.endSeconds()),
+                usage.megabytesReceived(fault.endSeconds(), served));
+    }
+
+    @Override
+    public void close() {
+        meters.values().forEach(Meter::stop);
+        http.shutdownNow();
+    }
+
+    /** This sees an exit on another machine too, where something may have started the node again. */
+    private void checkSurvival(int node, boolean answeredLast) {
+        double abuseSeconds = plan.workload().abuseSeconds();
+        Usage usage = usageOf(node);
+        // A node that is told to leave halts, as it should.
+        if (usage.wasHaltedAfter(abuseSeconds)
+                && faultsOf(node).noneMatch(fault -> fault.effect() instanceof Fault.Leave)) {
+            check.stoppedUnderAbuse(node, "halted");
+        }
+        if (usage.restartsAfter(0) > faultsOf(node).filter(Fault::restarts).count()
+                && usage.restartsAfter(abuseSeconds) > 0) {
+            check.stoppedUnderAbuse(node, "restarted by itself");
+        }
+        if (!answeredLast) {
+            check.stoppedUnderAbuse(node, "stopped answering for good");
+        }
+    }
+
+    private Stream<Fault> faultsOf(int node) {
+        return plan.faults().strikes().stream()
+                .filter(strike -> strike.nodes().contains(node))
+                .map(FaultPlan.Strike::fault);
+    }
+
+    private Usage usageOf(int node) {
+        return Objects.requireNonNull(usages.get(node));
+    }
+}
