@@ -98,7 +98,7 @@ export class Network {
       ...Member[],
     ];
     const proposal = (await first.act({ kind: "propose", change })).receipt.inclusion.outcome.created as bigint;
-    for (const other of others) await other.act({ kind: "approve", proposal });
+    for (const other of others) await other.act({ kind: "approve", proposal, change });
     expect((await first.act({ kind: "enact", proposal })).receipt.inclusion.outcome.verdict).toBe("done");
   }
 

@@ -41,6 +41,10 @@ export function operationWords(operation: Operation): string {
       return `Approve proposal ${operation.proposal}`;
     case "enact":
       return `Enact proposal ${operation.proposal}`;
+    case "dismissSteward":
+      return `Dismiss the steward ${accountName(operation.account)}`;
+    case "setFrozen":
+      return `${operation.frozen ? "Freeze" : "Unfreeze"} ${accountName(operation.account)}`;
   }
 }
 
@@ -50,6 +54,7 @@ const REFUSALS: Partial<Record<Verdict, string>> = {
   "no such post": "There is no such post.",
   "insufficient funds": "There were not enough credits in the account.",
   "not a steward": "Only a co-op's steward can enrol members.",
+  "coop has left": "Your co-op has no seat in the federation, so it cannot enrol members.",
   "not invited": "That space is by invitation only. Ask one of its admins or moderators.",
   "already in space": "That member is in the space already.",
   "not in space": "That needs a member of the space.",
@@ -70,6 +75,7 @@ const SETBACKS: Partial<Record<Reason, string>> = {
   forged: "gave an answer that failed its check",
   "wrong-network": "belongs to a different network",
   "wrong-key": "does not know this key as the account's",
+  frozen: "says that this account is frozen",
   "too-many": "asks us to slow down",
   overloaded: "is busy, or cannot reach enough of the others",
   "not-ready": "is starting or catching up",

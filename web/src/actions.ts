@@ -1,6 +1,7 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 import { Seat } from "./blocks.ts";
 import { BlsSignature, hash, Key, Signature, type SigningKey } from "./crypto.ts";
+import { NewKey } from "./new-key.ts";
 import {
   bytes,
   choice,
@@ -32,6 +33,7 @@ export const Change = union({
   remove: [2, { seatId: varint }],
   replace: [3, candidate],
   issue: [4, { recipient: varint, amount }],
+  setFrozen: [5, { account: varint, frozen: flag }],
 });
 
 const spaceName = where(
@@ -48,8 +50,8 @@ const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being in
 
 export const Operation = union({
   transfer: [1, { recipient: varint, amount }],
-  enrol: [2, { key: Key }],
-  rotateKey: [3, { key: Key }],
+  enrol: [2, { newKey: NewKey }],
+  rotateKey: [3, { newKey: NewKey }],
   createSpace: [4, { name: spaceName, open: flag }],
   invite: [5, { space: varint, member: varint }],
   join: [6, { space: varint }],
@@ -57,10 +59,12 @@ export const Operation = union({
   setRole: [8, { space: varint, member: varint, role: grantedRole }],
   post: [9, { space: varint, body: postBody }],
   erase: [10, { post: varint }],
-  appointSteward: [11, { key: Key }],
+  appointSteward: [11, { newKey: NewKey }],
   propose: [12, { change: Change }],
-  approve: [13, { proposal: varint }],
+  approve: [13, { proposal: varint, change: Change }],
   enact: [14, { proposal: varint }],
+  dismissSteward: [15, { account: varint }],
+  setFrozen: [16, { account: varint, frozen: flag }],
 });
 export type Operation = Decoded<typeof Operation>;
 
@@ -117,6 +121,10 @@ export const VERDICTS = [
   "key disgraced",
   "possession unproved",
   "supply overflow",
+  "proposal differs",
+  "another coop",
+  "coop has left",
+  "operator account",
 ] as const;
 export type Verdict = (typeof VERDICTS)[number];
 

@@ -26,6 +26,7 @@ export const PROBLEMS = [
   "not-ready",
   "behind",
   "outcome-unknown",
+  "frozen",
 ] as const;
 export type ProblemName = (typeof PROBLEMS)[number];
 

@@ -15,6 +15,7 @@ export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";
 export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
+export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export { Entry, Receipt } from "./receipts.ts";

@@ -57,6 +57,7 @@ export const Account = record({
   key: Key,
   coop: varint,
   steward: flag,
+  frozen: flag,
   balance: varint,
   used: Used,
   roles: list(Membership),

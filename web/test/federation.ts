@@ -62,6 +62,7 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     key: KEY.publicKey,
     coop: 0n,
     steward: false,
+    frozen: false,
     used,
     roles: [{ space: 0n, role: "admin" }],
   } as const;

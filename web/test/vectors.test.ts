@@ -4,7 +4,16 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
 import { Anchor, EpochChange, Genesis } from "../src/blocks.ts";
-import { Malformed, parseAccountName, type Query, queries, SigningKey, Unproved, Verifier } from "../src/index.ts";
+import {
+  Malformed,
+  parseAccountName,
+  parseKeyCode,
+  type Query,
+  queries,
+  SigningKey,
+  Unproved,
+  Verifier,
+} from "../src/index.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import { type Account, type Governance, nextFreeNumber, type Space, type WholePost } from "../src/state.ts";
 import { decode, fromHex, record, toHex, varint } from "../src/wire.ts";
@@ -33,6 +42,7 @@ function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
 
 each("varints", async ({ given }) => decode(varint, fromHex(given)));
 each("accountNames", async ({ given }) => parseAccountName(given));
+each("keyCodes", async ({ given }) => toHex(parseKeyCode(given).key));
 test("verdicts", () => assert.deepEqual(VERDICTS, vectors.verdicts));
 
 each("actions", async ({ given }) => {

@@ -2,6 +2,7 @@
 import { writeFileSync } from "node:fs";
 import { Action, actionId, type Operation, VERDICTS } from "../src/actions.ts";
 import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
+import { keyCode, provePossession } from "../src/new-key.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
@@ -19,11 +20,11 @@ const vector = (name: string, given: string | Uint8Array, result = REJECTED) => 
 });
 
 async function actions() {
-  const key = KEY.publicKey;
+  const newKey = await provePossession(KEY);
   const operations: Operation[] = [
     { kind: "transfer", recipient: 9n, amount: MAX_VARINT },
-    { kind: "enrol", key },
-    { kind: "rotateKey", key },
+    { kind: "enrol", newKey },
+    { kind: "rotateKey", newKey: await provePossession(KEY, 7n) },
     { kind: "createSpace", name: "\uFEFFGärten 🌱", open: true },
     { kind: "invite", space: 2n, member: 9n },
     { kind: "join", space: 2n },
@@ -31,10 +32,12 @@ async function actions() {
     { kind: "setRole", space: 2n, member: 9n, role: "moderator" },
     { kind: "post", space: 2n, body: utf8("hello") },
     { kind: "erase", post: 4n },
-    { kind: "appointSteward", key },
+    { kind: "appointSteward", newKey },
     { kind: "propose", change: { kind: "issue", recipient: 9n, amount: 500n } },
-    { kind: "approve", proposal: 1n },
+    { kind: "approve", proposal: 1n, change: { kind: "setFrozen", account: 9n, frozen: true } },
     { kind: "enact", proposal: 1n },
+    { kind: "dismissSteward", account: 9n },
+    { kind: "setFrozen", account: 9n, frozen: true },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const join = toHex(Action.encode(await coops.sign({ kind: "join", space: 2n })));
@@ -44,7 +47,7 @@ async function actions() {
     vector("another version", `02${join.slice(2)}`),
     vector("a byte short", join.slice(0, -2)),
     vector("a byte over", `${join}00`),
-    vector("an unknown operation", withOperation("0f02")),
+    vector("an unknown operation", withOperation("7f02")),
     vector("a transfer of nothing", withOperation("010900")),
     vector("a flag of 2", withOperation("04014102")),
     vector("a name that is not UTF-8", withOperation("0403eda08001")),
@@ -168,6 +171,7 @@ function answers() {
   ];
 }
 
+const code = keyCode(await provePossession(KEY));
 const vectors = {
   network: toHex(coops.network),
   genesis: toHex(Genesis.encode(coops.genesis)),
@@ -189,6 +193,16 @@ const vectors = {
     vector("a check without its zero", "30-8"),
     vector("two digits swapped", "1024-76"),
     vector("no check", "1042"),
+  ],
+  keyCodes: [
+    vector("a code", code, toHex(KEY.publicKey)),
+    vector(
+      "in capitals, over two lines",
+      `${code.slice(0, 70)}\n${code.slice(70)}`.toUpperCase(),
+      toHex(KEY.publicKey),
+    ),
+    vector("one wrong digit", (code.startsWith("0") ? "1" : "0") + code.slice(1)),
+    vector("only the key", toHex(KEY.publicKey)),
   ],
   actions: await actions(),
   receiptFiles: await receiptFiles(),

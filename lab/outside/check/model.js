@@ -1,4 +1,5 @@
 // The co-ops' rules as docs/PROTOCOL.md gives them, written a second time and as plainly as can be.
+import { isDeepStrictEqual } from 'node:util';
 import { sha256 } from '../protocol/encoding.js';
 import { supermajority } from '../protocol/trust.js';
 
@@ -136,8 +137,12 @@ export class Model {
     return { objections: {}, effect: () => (this.#proposals[created] = { change, approvers: new Set([signer]) }) };
   }
 
-  approve({ signer, proposal }) {
-    return { objections: { 'no such proposal': !this.#proposals[proposal] }, effect: () => this.#proposals[proposal]?.approvers.add(signer) };
+  approve({ signer, proposal, change }) {
+    const found = this.#proposals[proposal];
+    return {
+      objections: { 'no such proposal': !found, 'proposal differs': !isDeepStrictEqual(found?.change, change) },
+      effect: () => found?.approvers.add(signer),
+    };
   }
 
   enact({ proposal, block }) {

@@ -11,10 +11,14 @@ export function keyPair(seed = randomBytes(32)) {
   return { secret, key: createPublicKey(secret).export({ format: 'der', type: 'spki' }).subarray(PUBLIC_KEY_PREFIX.length) };
 }
 
+/** A key with its proof of possession: for taking over that account, or else for a new one. */
+const newKey = ({ key, secret }, account) =>
+  join(key, sign(null, join(text('commons/new-key/1'), octet(account === undefined ? 0 : 1), varint(account ?? 0)), secret));
+
 export const operations = {
   transfer: (recipient, amount) => join(octet(1), varint(recipient), varint(amount)),
-  enrol: (key) => join(octet(2), key),
-  rotateKey: (key) => join(octet(3), key),
+  enrol: (keys) => join(octet(2), newKey(keys)),
+  rotateKey: (keys, account) => join(octet(3), newKey(keys, account)),
   createSpace: (name, open) => join(octet(4), text(name), octet(open ? 1 : 0)),
   invite: (space, member) => join(octet(5), varint(space), varint(member)),
   join: (space) => join(octet(6), varint(space)),
@@ -22,9 +26,9 @@ export const operations = {
   setRole: (space, member, role) => join(octet(8), varint(space), varint(member), octet(role)),
   post: (space, body) => join(octet(9), varint(space), bytes(body)),
   erase: (post) => join(octet(10), varint(post)),
-  appointSteward: (key) => join(octet(11), key),
+  appointSteward: (keys) => join(octet(11), newKey(keys)),
   propose: (change) => join(octet(12), change),
-  approve: (proposal) => join(octet(13), varint(proposal)),
+  approve: (proposal, change) => join(octet(13), varint(proposal), change),
   enact: (proposal) => join(octet(14), varint(proposal)),
 };
 

@@ -31,8 +31,8 @@ const change = (r) =>
 const operation = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint() }),
-    2: () => ({ kind: 'enrol', key: r.hex() }),
-    3: () => ({ kind: 'rotateKey', key: r.hex() }),
+    2: () => ({ kind: 'enrol', key: r.hex(), possession: r.hex(64) }),
+    3: () => ({ kind: 'rotateKey', key: r.hex(), possession: r.hex(64) }),
     4: () => ({ kind: 'createSpace', name: r.text(), open: r.flag() }),
     5: () => ({ kind: 'invite', space: r.varint(), member: r.varint() }),
     6: () => ({ kind: 'join', space: r.varint() }),
@@ -40,9 +40,9 @@ const operation = (r) =>
     8: () => ({ kind: 'setRole', space: r.varint(), member: r.varint(), role: r.octet() }),
     9: () => ({ kind: 'post', space: r.varint(), body: r.bytes() }),
     10: () => ({ kind: 'erase', post: r.varint() }),
-    11: () => ({ kind: 'appointSteward', key: r.hex() }),
+    11: () => ({ kind: 'appointSteward', key: r.hex(), possession: r.hex(64) }),
     12: () => ({ kind: 'propose', change: change(r) }),
-    13: () => ({ kind: 'approve', proposal: r.varint() }),
+    13: () => ({ kind: 'approve', proposal: r.varint(), change: change(r) }),
     14: () => ({ kind: 'enact', proposal: r.varint() }),
   });
 
@@ -89,7 +89,7 @@ function usedEdges(r) {
 }
 
 export const records = {
-  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), balance: r.varint(), used: usedEdges(r), roles: r.list(number) }),
+  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), frozen: r.flag(), balance: r.varint(), used: usedEdges(r), roles: r.list(number) }),
   spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
   posts: (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.optional(hash) }),
   governance: (r) => ({
@@ -107,7 +107,7 @@ const PHASES = ['starting', 'catching up', 'serving', 'halted'];
 
 const PROBLEMS = [
   'malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'expired', 'already-used',
-  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown',
+  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen',
 ];
 
 const reply = (r) =>

@@ -13,9 +13,9 @@ export class Council {
     this.#operatorKeys = operatorKeys;
   }
 
-  async appointSteward(key) {
+  async appointSteward(keys) {
     const [operator] = await this.#operators(await this.#courier.read('governance'));
-    return (await this.#courier.perform(operator, operations.appointSteward(key))).created - 1;
+    return (await this.#courier.perform(operator, operations.appointSteward(keys))).created - 1;
   }
 
   /**
@@ -35,10 +35,10 @@ export class Council {
     const [proposer, last, ...others] = (await this.#operators(governance)).slice(0, supermajority(governance.seats.length));
     const proposal = (await this.#courier.perform(proposer, operations.propose(change))).created - 1;
     if (proposal < 0) return false;
-    await Promise.all(others.map((operator) => this.#courier.perform(operator, operations.approve(proposal))));
+    await Promise.all(others.map((operator) => this.#courier.perform(operator, operations.approve(proposal, change))));
     // One approval short: the checker will see to it that this was refused.
     if ((await this.#courier.perform(proposer, operations.enact(proposal))).verdict === 0) return true;
-    await this.#courier.perform(last, operations.approve(proposal));
+    await this.#courier.perform(last, operations.approve(proposal, change));
     return (await this.#courier.perform(proposer, operations.enact(proposal))).verdict === 0;
   }
 

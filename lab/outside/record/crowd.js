@@ -26,11 +26,11 @@ export class Crowd {
   async gather(council) {
     const perform = (member, operation) => this.#courier.perform(member, operation);
     const stewardKeys = keyPair();
-    const steward = { account: await council.appointSteward(stewardKeys.key), keys: stewardKeys, nextNumber: 0 };
+    const steward = { account: await council.appointSteward(stewardKeys), keys: stewardKeys, nextNumber: 0 };
     await council.decide(() => changes.issue(steward.account, (MEMBERS + 1) * CREDITS_EACH));
     const enrol = async () => {
       const keys = keyPair();
-      const account = (await perform(steward, operations.enrol(keys.key))).created - 1;
+      const account = (await perform(steward, operations.enrol(keys))).created - 1;
       await perform(steward, operations.transfer(account, CREDITS_EACH));
       return { account, keys, nextNumber: 0 };
     };
@@ -140,7 +140,7 @@ export class Crowd {
     if (this.#isRotating) return;
     this.#isRotating = true;
     const [oldKeys, newKeys] = [this.rotator.keys, keyPair()];
-    const rotation = this.#courier.perform(this.rotator, operations.rotateKey(newKeys.key));
+    const rotation = this.#courier.perform(this.rotator, operations.rotateKey(newKeys, this.rotator.account));
     this.#courier.sendOnce(this.#courier.sign(this.rotator, this.#anyTransfer()));
     await rotation;
     this.rotator.keys = newKeys;

@@ -1,5 +1,14 @@
 import { useSignal } from "@preact/signals";
-import { formatKeyFile, type KeyFile, parseAccountName, parseKeyFile, SigningKey, toHex } from "../../src/index.ts";
+import { useEffect } from "preact/hooks";
+import {
+  formatKeyFile,
+  type KeyFile,
+  keyCode,
+  parseAccountName,
+  parseKeyFile,
+  provePossession,
+  SigningKey,
+} from "../../src/index.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, download, Field, FileDrop, Focused, Form, POLL_MILLIS, useEvery } from "../parts.tsx";
 import { complaint } from "../words.ts";
@@ -67,7 +76,14 @@ export function Backup({ keyring }: { keyring: Keyring }) {
 
 function Enrolment({ keyring, held }: { keyring: Keyring; held: KeyFile }) {
   useEvery(POLL_MILLIS, () => keyring.lookForAccount(held));
-  const code = toHex(held.key.publicKey);
+  const proved = useSignal("");
+  useEffect(() => {
+    provePossession(held.key).then((newKey) => {
+      proved.value = keyCode(newKey);
+    });
+  }, [held.key, proved]);
+  const code = proved.value;
+  if (!code) return null;
   const letter = `Please enrol me in Commons Ledger. My code is ${code}`;
   return (
     <div class="columns">

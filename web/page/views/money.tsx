@@ -1,5 +1,13 @@
 import { useSignal } from "@preact/signals";
-import { accountName, type Entry, equal, fromHex, type Operation, parseAccountName, queries } from "../../src/index.ts";
+import {
+  accountName,
+  type Entry,
+  equal,
+  type Operation,
+  parseAccountName,
+  parseKeyCode,
+  queries,
+} from "../../src/index.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, Field, Focused, Form, ReceiptButton, wholeNumber } from "../parts.tsx";
 import { positionOf } from "../passbook.ts";
@@ -46,6 +54,11 @@ function Balance({ session }: { session: Session }) {
         <small>
           Checked. True at {when(reading.time)}, position {figure(reading.position)}.
         </small>
+      )}
+      {record?.frozen && (
+        <p role="alert">
+          This account is frozen. It keeps its credits and can be paid, but cannot act. Ask your co-op.
+        </p>
       )}
       {record && !equal(record.key, session.key.publicKey) && (
         <p role="alert">This account now has another key, so this browser can only look.</p>
@@ -97,11 +110,8 @@ function Pay({ session }: { session: Session }) {
 }
 
 function Enrol({ session }: { session: Session }) {
-  const enrol = (field: (name: string) => string) => {
-    if (!/^[0-9a-f]{64}$/i.test(field("code")))
-      throw new RangeError("A code is 64 letters and digits. Paste the whole of it.");
-    return session.outbox.send({ kind: "enrol", key: fromHex(field("code")) });
-  };
+  const enrol = (field: (name: string) => string) =>
+    session.outbox.send({ kind: "enrol", newKey: parseKeyCode(field("code")) });
   return (
     <Card title="Enrol a member">
       <Form button="Enrol" onSubmit={enrol}>

@@ -6,9 +6,9 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.crypto.PublicKey;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -37,9 +37,14 @@ final class Acting {
 
     /** Empty if the action was only signed. It throws unless the action was done. */
     Optional<Outcome> perform(Operation operation) throws IOException {
+        return perform(_ -> operation);
+    }
+
+    /** For an operation that depends on what the ledger holds. */
+    Optional<Outcome> perform(Function<Session, Operation> operation) throws IOException {
         Wallet.Key key = wallet().key(signer);
         try (Session session = sending.online().open()) {
-            Action action = session.sign(key, operation);
+            Action action = session.sign(key, operation.apply(session));
             if (signOnly) {
                 sending.online().home().say(HexFormat.of().formatHex(action.bytes()));
                 return Optional.empty();
@@ -60,18 +65,15 @@ final class Acting {
     }
 
     /** Opens an account for a key; if that key is in the wallet, it learns its account. */
-    void openAccount(String key, Function<PublicKey, Operation> operation) throws IOException {
-        Optional<Outcome> outcome = perform(operation.apply(unusedKey(key)));
+    void openAccount(String key, Function<NewKey, Operation> operation) throws IOException {
+        NewKey newKey = wallet().newKeyFrom(key, NewKey::forEnrolment);
+        if (!newKey.isForEnrolment()) {
+            throw new CommandException(
+                    "that code is not for a new account; its owner gets one with 'commons key code'");
+        }
+        Optional<Outcome> outcome = perform(operation.apply(newKey));
         if (outcome.isPresent() && wallet().hasKey(key)) {
             wallet().link(wallet().key(key), outcome.get().created().orElseThrow());
         }
-    }
-
-    PublicKey unusedKey(String key) {
-        if (wallet().hasKey(key) && wallet().key(key).account().isPresent()) {
-            throw new CommandException(
-                    "the key " + key + " has an account already; make another with 'commons key new'");
-        }
-        return wallet().publicKey(key);
     }
 }

@@ -1,22 +1,44 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Member;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "key", description = "Make, list and change keys.")
 final class KeyCommands {
-    @Command(name = "new", description = "Make a key. A steward can then enrol its public half.")
+    @Command(name = "new", description = "Make a key. A steward can then enrol it by its code.")
     void create(@Mixin Home home, @Parameters(paramLabel = "NAME") String name) throws IOException {
-        home.say("The public key of " + name + " is "
-                + home.wallet().newKey(name).secret().publicKey());
+        home.say("The code of " + name + ", which is no secret, is "
+                + NewKey.forEnrolment(home.wallet().newKey(name).secret()).code());
+    }
+
+    @Command(name = "code", description = "Show a key's code, which proves that you hold it.")
+    void code(
+            @Mixin Home home,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--for",
+                            paramLabel = "ACCOUNT",
+                            description = "For 'key rotate' on this account, instead of for a new one.")
+                    @Nullable
+                    String account) {
+        SigningKey secret = home.wallet().key(name).secret();
+        NewKey key = account == null
+                ? NewKey.forEnrolment(secret)
+                : NewKey.forRotation(secret, home.wallet().account(account));
+        home.say(key.code());
     }
 
     @Command(name = "list", description = "List your keys: name, account, public key.")
@@ -50,8 +72,15 @@ final class KeyCommands {
     void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
             throws IOException {
         Wallet wallet = acting.wallet();
-        if (acting.perform(new Operation.RotateKey(acting.unusedKey(key))).isPresent() && wallet.hasKey(key)) {
-            wallet.link(wallet.key(key), acting.signersAccount());
+        long account = acting.signersAccount();
+        NewKey newKey = wallet.newKeyFrom(key, secret -> NewKey.forRotation(secret, account));
+        if (!newKey.isForRotationOf(account)) {
+            throw new CommandException(
+                    "that code is not for this account; where the new key is, use 'commons key code NAME --for "
+                            + AccountName.of(account) + "'");
+        }
+        if (acting.perform(new Operation.RotateKey(newKey)).isPresent() && wallet.hasKey(key)) {
+            wallet.link(wallet.key(key), account);
         }
     }
 }

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 /** What a member does with an account. */
 final class MemberCommands {
     static final String ACCOUNT_HELP = "An account with its check digits, or the name of a key of yours.";
-    static final String KEY_HELP = "A public key in hexadecimal, or the name of a key of yours.";
+    static final String KEY_HELP = "A key's code, or the name of a key of yours.";
 
     private static final String AS_WELL_HELP =
             "Run the file though an earlier one had the same rows, or is unfinished.";
@@ -52,6 +52,9 @@ final class MemberCommands {
                         + session.client().position() + ").");
                 home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop()
                         + ", with the key " + found.key());
+                if (found.frozen()) {
+                    home.say("  frozen: it can be paid, but cannot act");
+                }
                 found.roles()
                         .bySpace()
                         .forEach((space, role) -> home.say("  " + Words.of(role) + " in space " + space));
@@ -103,7 +106,7 @@ final class MemberCommands {
 
         @Parameters(
                 paramLabel = "KEY|FILE.csv",
-                description = {KEY_HELP, "Or a file with the column key."})
+                description = {KEY_HELP, "Or a file with the column code."})
         private String key;
 
         @Option(names = "--as-well", description = AS_WELL_HELP)

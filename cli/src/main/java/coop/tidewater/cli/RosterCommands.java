@@ -16,12 +16,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "roster", description = "As an operator, propose, approve and enact changes to the network.")
 final class RosterCommands {
     private static final String DESCRIPTOR = "DESCRIPTOR";
     private static final String PROPOSAL = "PROPOSAL";
+    private static final String BY_VOTE_HELP = "Propose it to all the operators instead, for an account of any co-op.";
 
     @Command(name = "show", description = "Show the nodes, the open proposals, and the nodes that were proved to lie.")
     void show(@Mixin Online online) throws IOException {
@@ -94,9 +96,13 @@ final class RosterCommands {
         acting.perform(new Operation.Propose(new Change.Issue(acting.wallet().account(account), amount)));
     }
 
-    @Command(name = "approve", description = "Approve a proposal.")
+    @Command(name = "approve", description = "Approve a proposal that you have read with 'roster show'.")
     void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        acting.perform(new Operation.Approve(proposal));
+        acting.perform(session -> session.governance().proposals().stream()
+                .filter(open -> open.number() == proposal)
+                .map(open -> new Operation.Approve(proposal, open.change()))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("there is no open proposal " + proposal)));
     }
 
     @Command(
@@ -113,5 +119,36 @@ final class RosterCommands {
             @Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
             throws IOException {
         acting.openAccount(key, Operation.AppointSteward::new);
+    }
+
+    @Command(name = "dismiss-steward", description = "Make a steward of your own co-op an ordinary member.")
+    void dismissSteward(@Mixin Acting acting, @Parameters(paramLabel = "ACCOUNT") String account) throws IOException {
+        acting.perform(new Operation.DismissSteward(acting.wallet().account(account)));
+    }
+
+    @Command(
+            name = "freeze",
+            description = "Stop the actions of an account of your own co-op. It keeps its credits, and can be paid.")
+    void freeze(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--by-vote", description = BY_VOTE_HELP) boolean byVote)
+            throws IOException {
+        acting.perform(setFrozen(acting.wallet().account(account), true, byVote));
+    }
+
+    @Command(name = "unfreeze", description = "Let a frozen account act again.")
+    void unfreeze(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--by-vote", description = BY_VOTE_HELP) boolean byVote)
+            throws IOException {
+        acting.perform(setFrozen(acting.wallet().account(account), false, byVote));
+    }
+
+    private static Operation setFrozen(long account, boolean frozen, boolean byVote) {
+        return byVote
+                ? new Operation.Propose(new Change.SetFrozen(account, frozen))
+                : new Operation.SetFrozen(account, frozen);
     }
 }

@@ -69,6 +69,7 @@ class CommandsTest {
             assertThat(fails("up --port " + port)).contains("port " + port + " cannot be used");
             payments();
             keysAndSpaces();
+            sanctions();
         } finally {
             stop(up);
         }
@@ -99,6 +100,10 @@ class CommandsTest {
         succeeds("key new dana");
         succeeds("key new dana2");
         assertThat(fails("key new dana")).contains("already");
+        String code = succeeds("key code dana").strip();
+        assertThat(fails("enrol " + (code.startsWith("0") ? "1" : "0") + code.substring(1) + " --as steward"))
+                .contains("mistyped");
+        assertThat(fails("key rotate " + code + " --as bob")).contains("not for this account");
         succeeds("enrol dana --as steward");
         succeeds("key rotate dana2 --as dana");
         assertThat(fails("space join 0 --as dana")).contains("has another key");
@@ -112,6 +117,18 @@ class CommandsTest {
         succeeds("space erase 0 --as dana2");
         succeeds("space leave 1 --as dana2");
         assertThat(succeeds("space read 1")).contains("kept", "erased").doesNotContain("regretted", "\u001b");
+    }
+
+    private void sanctions() {
+        succeeds("roster freeze dana2 --as operator0");
+        assertThat(succeeds("account dana2")).contains("frozen");
+        assertThat(fails("space join 0 --as dana2 --timeout 3")).contains("frozen");
+        succeeds("roster unfreeze dana2 --as operator0");
+        succeeds("space create Again --as dana2");
+        succeeds("roster dismiss-steward steward --as operator0");
+        succeeds("key new erin");
+        assertThat(fails("enrol erin --as steward")).contains("only a steward");
+        assertThat(fails("roster approve 0 --as operator1")).contains("no open proposal");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -132,12 +133,12 @@ class SheetsTest {
     @Test
     void membersAreEnrolledOnceAndAStatementSpansPages() throws IOException {
         List<String> keys = Stream.generate(
-                        () -> SigningKey.generate().publicKey().toString())
+                        () -> NewKey.forEnrolment(SigningKey.generate()).code())
                 .limit(45)
                 .toList();
-        write("twice.csv", "key\n" + keys.get(0) + "\n" + keys.get(0));
+        write("twice.csv", "code\n" + keys.get(0) + "\n" + keys.get(0));
         assertThat(network.fails("enrol @twice.csv --as steward")).contains("line 3: an earlier row has the same key");
-        write("new.csv", "key\n" + String.join("\n", keys));
+        write("new.csv", "code\n" + String.join("\n", keys));
         assertThat(network.fails("enrol @new.csv --as alice")).contains("only a steward");
         network.succeeds("enrol @new.csv --as steward");
         RunFolder run = RunFolder.of(network.wallet(), Path.of("new.csv"));
@@ -145,7 +146,8 @@ class SheetsTest {
         network.succeeds("enrol @new.csv --as steward");
 
         String account = Files.readAllLines(run.resultsFile()).getLast().split(",", -1)[1];
-        assertThat(network.succeeds("account " + account)).contains(keys.getLast());
+        assertThat(network.succeeds("account " + account))
+                .contains(keys.getLast().substring(0, 64));
         network.succeeds("pay steward 30 --as bob");
         network.fails("pay bob 5000 --as steward");
         network.succeeds("pay bob 4 --as steward");

@@ -25,7 +25,8 @@ final class Checks {
             throw switch (standing) {
                 case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                     new ActionClosedException(action, standing, closed.signer().position());
-                case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> LedgerException.forged("the action may still be applied");
+                case OPEN, UNKNOWN_SIGNER, WRONG_KEY, FROZEN ->
+                    LedgerException.forged("the action may still be applied");
             };
         }
         return receipt(action.id(), response);

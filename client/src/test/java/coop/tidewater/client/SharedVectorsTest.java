@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Response;
@@ -95,6 +96,13 @@ class SharedVectorsTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> keyCodes() {
+        return each(
+                "keyCodes",
+                vector -> NewKey.fromCode(vector.get("given").asString()).key().toString());
+    }
+
+    @TestFactory
     Stream<DynamicTest> answers() {
         return each("answers", vector -> {
             // A verifier of its own: one that has seen a header certified rightly needs no certificate for it again.
@@ -114,8 +122,8 @@ class SharedVectorsTest {
     private static Operation operationCalled(String name) {
         return switch (name) {
             case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE);
-            case "enrol" -> new Operation.Enrol(KEY.publicKey());
-            case "rotateKey" -> new Operation.RotateKey(KEY.publicKey());
+            case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
+            case "rotateKey" -> new Operation.RotateKey(NewKey.forRotation(KEY, 7));
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
             case "invite" -> new Operation.Invite(2, 9);
             case "join" -> new Operation.Join(2);
@@ -123,10 +131,12 @@ class SharedVectorsTest {
             case "setRole" -> new Operation.SetRole(2, 9, Role.MODERATOR);
             case "post" -> new Operation.Publish(2, "hello".getBytes(UTF_8));
             case "erase" -> new Operation.Erase(4);
-            case "appointSteward" -> new Operation.AppointSteward(KEY.publicKey());
+            case "appointSteward" -> new Operation.AppointSteward(NewKey.forEnrolment(KEY));
             case "propose" -> new Operation.Propose(new Change.Issue(9, 500));
-            case "approve" -> new Operation.Approve(1);
+            case "approve" -> new Operation.Approve(1, new Change.SetFrozen(9, true));
             case "enact" -> new Operation.Enact(1);
+            case "dismissSteward" -> new Operation.DismissSteward(9);
+            case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");
         };
     }

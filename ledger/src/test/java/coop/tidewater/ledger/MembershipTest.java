@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -27,6 +30,7 @@ import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +58,7 @@ class MembershipTest {
         assertThat(verdict(1, new Operation.Propose(new Change.Remove(6)))).isEqualTo(Verdict.NOT_AN_OPERATOR);
         long proposal = propose(new Change.Remove(6));
         approve(proposal, 0, 1, 2, 3, 3);
-        assertThat(verdict(1, new Operation.Approve(proposal))).isEqualTo(Verdict.NOT_AN_OPERATOR);
+        assertThat(verdict(1, approvalOf(proposal))).isEqualTo(Verdict.NOT_AN_OPERATOR);
         assertThat(enact(proposal)).isEqualTo(Verdict.APPROVALS_LACKING);
         approve(proposal, 4);
         assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
@@ -74,6 +78,65 @@ class MembershipTest {
         assertThat(List.of(ledger.applied().epoch(), ledger.applied().round())).containsExactly(1L, 0L);
         assertThat(verdict(operator(6), new Operation.Propose(new Change.Remove(5))))
                 .isEqualTo(Verdict.NOT_AN_OPERATOR);
+    }
+
+    @Test
+    void anApprovalThatWasSignedInAdvanceCountsOnlyForTheChangeThatItNames() {
+        Action[] inAdvance = IntStream.range(1, 7)
+                .mapToObj(seat -> town.action(operator(seat), new Operation.Approve(0, new Change.Issue(1, 5))))
+                .toArray(Action[]::new);
+        long usurper = propose(new Change.Issue(2, 5_000_000));
+
+        assertThat(town.order(ledger, inAdvance).outcome(0).verdict()).isEqualTo(Verdict.PROPOSAL_DIFFERS);
+        assertThat(enact(usurper)).isEqualTo(Verdict.APPROVALS_LACKING);
+    }
+
+    @Test
+    void aStewardEnrolsNobodyOnceDismissedOrWhileTheCoopHasNoSeat() {
+        restartWith(8, DISCIPLINE);
+        var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.key("newcomer")));
+        enact(approved(new Change.Remove(7)));
+        assertThat(verdict(Town.STEWARD, enrol)).isEqualTo(Verdict.COOP_HAS_LEFT);
+        enact(approved(new Change.Admit(Town.candidate(7, "node"))));
+        assertThat(verdict(Town.STEWARD, enrol)).isEqualTo(Verdict.DONE);
+
+        var dismiss = new Operation.DismissSteward(Town.STEWARD);
+        assertThat(verdict(1, dismiss)).isEqualTo(Verdict.NOT_AN_OPERATOR);
+        assertThat(verdict(operator(6), dismiss)).isEqualTo(Verdict.ANOTHER_COOP);
+        assertThat(verdict(operator(7), dismiss)).isEqualTo(Verdict.DONE);
+        assertThat(verdict(Town.STEWARD, enrol)).isEqualTo(Verdict.NOT_A_STEWARD);
+        assertThat(verdict(Town.STEWARD, new Operation.Transfer(1, Town.BALANCE)))
+                .isEqualTo(Verdict.DONE);
+    }
+
+    @Test
+    void aFrozenAccountTakesNoPositionButKeepsItsCreditsAndCanBePaid() {
+        restartWith(8, DISCIPLINE);
+        var freeze = new Operation.SetFrozen(1, true);
+        assertThat(verdict(Town.STEWARD, freeze)).isEqualTo(Verdict.NOT_AN_OPERATOR);
+        assertThat(verdict(operator(6), freeze)).isEqualTo(Verdict.ANOTHER_COOP);
+        assertThat(verdict(operator(7), new Operation.SetFrozen(operator(7), true)))
+                .isEqualTo(Verdict.OPERATOR_ACCOUNT);
+        assertThat(verdict(operator(7), freeze)).isEqualTo(Verdict.DONE);
+
+        Action all = town.action(1, new Operation.Transfer(2, Town.BALANCE + 5));
+        assertThat(verdict(2, new Operation.Transfer(1, 5))).isEqualTo(Verdict.DONE);
+        assertThat(town.order(ledger, all).size()).isZero();
+        assertThat(ledger.standing(all)).isEqualTo(Standing.FROZEN);
+
+        enact(approved(new Change.Remove(7)));
+        assertThat(enact(approved(new Change.SetFrozen(1, false)))).isEqualTo(Verdict.DONE);
+        assertThat(town.order(ledger, all).outcome(0)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void anOperatorWhoWasFrozenWithoutASeatVotesAgainOnReturning() {
+        enact(approved(new Change.Remove(6)));
+        enact(approved(new Change.SetFrozen(operator(6), true)));
+        enact(approved(new Change.Admit(Town.candidate(6, "node"))));
+
+        assertThat(verdict(operator(6), new Operation.Propose(new Change.Issue(1, 1))))
+                .isEqualTo(Verdict.DONE);
     }
 
     @Test
@@ -99,9 +162,7 @@ class MembershipTest {
 
         assertThat(ledger.roster().epoch()).isEqualTo(1);
         assertThat(seats()).containsExactly(0, 1, 2, 3, 4, 5, 7);
-        assertThat(verdict(
-                        operator(7),
-                        new Operation.AppointSteward(Town.key("steward").publicKey())))
+        assertThat(verdict(operator(7), new Operation.AppointSteward(NewKey.forEnrolment(Town.key("steward")))))
                 .isEqualTo(Verdict.DONE);
         assertThat(Town.read(ledger, new Query.OfAccount(operator(7) + 1)))
                 .contains(Account.steward(Town.key("steward").publicKey(), 7, 0));
@@ -128,7 +189,7 @@ class MembershipTest {
 
     @Test
     void aReplacedOperatorKeyLosesItsVoteAndItsApprovals() {
-        assertThat(verdict(operator(1), new Operation.RotateKey(Town.key("x").publicKey())))
+        assertThat(verdict(operator(1), new Operation.RotateKey(NewKey.forRotation(Town.key("x"), operator(1)))))
                 .isEqualTo(Verdict.KEY_HELD_BY_ROSTER);
         long issue = propose(new Change.Issue(1, 5));
         approve(issue, 1, 2, 3, 4);
@@ -143,10 +204,10 @@ class MembershipTest {
                 .isEqualTo(Verdict.DONE);
 
         assertThat(ledger.roster().seat(1)).isEqualTo(moved);
-        assertThat(verdict(operator(1), new Operation.Approve(issue))).isEqualTo(Verdict.NOT_AN_OPERATOR);
+        assertThat(verdict(operator(1), approvalOf(issue))).isEqualTo(Verdict.NOT_AN_OPERATOR);
         assertThat(enact(issue)).isEqualTo(Verdict.APPROVALS_LACKING);
         long successor = ledger.governance().operatorAccount(1).orElseThrow();
-        town.order(ledger, town.action(successor, Town.key("successor"), new Operation.Approve(issue)));
+        town.order(ledger, town.action(successor, Town.key("successor"), approvalOf(issue)));
         assertThat(enact(issue)).isEqualTo(Verdict.DONE);
     }
 
@@ -320,7 +381,15 @@ class MembershipTest {
     }
 
     private void approve(long proposal, int... seats) {
-        Arrays.stream(seats).forEach(seat -> town.perform(ledger, operator(seat), new Operation.Approve(proposal)));
+        Arrays.stream(seats).forEach(seat -> town.perform(ledger, operator(seat), approvalOf(proposal)));
+    }
+
+    private Operation approvalOf(long number) {
+        return ledger.governance().proposals().stream()
+                .filter(proposal -> proposal.number() == number)
+                .map(proposal -> new Operation.Approve(number, proposal.change()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private long approved(Change change) {

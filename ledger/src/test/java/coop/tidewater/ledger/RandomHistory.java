@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.Rules;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import java.util.ArrayList;
@@ -77,8 +79,8 @@ final class RandomHistory {
         long account = random.nextInt(naive.accountList.size() + 1);
         long space = random.nextBoolean() ? Town.COMMONS : random.nextInt(naive.spaceList.size() + 1);
         return switch (random.nextInt(16)) {
-            case 0 -> new Operation.Enrol(someKey());
-            case 1 -> new Operation.RotateKey(someKey());
+            case 0 -> new Operation.Enrol(unproved(someKey()));
+            case 1 -> new Operation.RotateKey(unproved(someKey()));
             case 2 -> new Operation.CreateSpace("s".repeat(random.nextInt(Space.MAX_NAME_BYTES)), random.nextBoolean());
             case 3 -> new Operation.Invite(space, account);
             case 4, 5 -> new Operation.Join(space);
@@ -93,5 +95,10 @@ final class RandomHistory {
 
     private PublicKey someKey() {
         return Town.keyOf(random.nextInt(100)).publicKey();
+    }
+
+    /** The rules check no signature. */
+    private static NewKey unproved(PublicKey key) {
+        return new NewKey(key, Signature.of(new byte[Signature.BYTES]));
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Standing;
@@ -52,13 +53,35 @@ class RulesTest {
 
     @Test
     void onlyAStewardEnrolsAndIntoTheirOwnCoop() {
-        PublicKey key = Town.key("newcomer").publicKey();
+        NewKey key = NewKey.forEnrolment(Town.key("newcomer"));
         expect(Verdict.NOT_A_STEWARD, 1, new Operation.Enrol(key));
         long newcomer = town.perform(ledger, STEWARD, new Operation.Enrol(key))
                 .created()
                 .orElseThrow();
 
-        assertThat(account(newcomer)).isEqualTo(Account.member(key, 7, 0));
+        assertThat(account(newcomer)).isEqualTo(Account.member(key.key(), 7, 0));
+    }
+
+    @Test
+    void aNewKeyThatNobodyIsShownToHoldIsNeverSeated() {
+        NewKey good = NewKey.forRotation(Town.key("new"), STEWARD);
+        byte[] mistyped = good.key().bytes();
+        mistyped[3] ^= 1;
+        var unheld = new NewKey(PublicKey.of(mistyped), good.possession());
+        Action[] unproved = Stream.of(
+                        new Operation.RotateKey(unheld),
+                        new Operation.RotateKey(NewKey.forRotation(Town.key("new"), 2)),
+                        new Operation.RotateKey(NewKey.forEnrolment(Town.key("new"))),
+                        new Operation.Enrol(unheld),
+                        new Operation.Enrol(good),
+                        new Operation.AppointSteward(unheld))
+                .map(operation -> town.action(STEWARD, operation))
+                .toArray(Action[]::new);
+
+        assertThat(unproved).noneMatch(action -> action.verifies(town.genesis.hash()));
+        town.order(ledger, unproved);
+        assertThat(account(STEWARD).used().next()).isZero();
+        expect(Verdict.DONE, STEWARD, new Operation.RotateKey(good));
     }
 
     @Test
@@ -195,7 +218,8 @@ class RulesTest {
                 roster,
                 0,
                 0,
-                town.action(1, new Operation.RotateKey(newKey.publicKey())).toItem());
+                town.action(1, new Operation.RotateKey(NewKey.forRotation(newKey, 1)))
+                        .toItem());
         Action byNewKey = town.action(1, newKey, new Operation.Transfer(2, 1));
         Event payments = town.event(
                 roster, 1, 1, town.action(1, new Operation.Transfer(2, 50)).toItem(), byNewKey.toItem());

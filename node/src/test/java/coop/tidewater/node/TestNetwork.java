@@ -107,7 +107,7 @@ final class TestNetwork implements AutoCloseable {
         Seat seat = keys.seat(clients.size(), SigningKey.generate().publicKey(), FreePorts.next());
         var change = new Change.Admit(new Candidate(seat, keys.blockKey().provePossession()));
         long proposal = asOperator(0, new Operation.Propose(change)).created().orElseThrow();
-        IntStream.range(0, operators.size()).forEach(id -> asOperator(id, new Operation.Approve(proposal)));
+        IntStream.range(0, operators.size()).forEach(id -> asOperator(id, new Operation.Approve(proposal, change)));
         assertThat(asOperator(0, new Operation.Enact(proposal)).verdict()).isEqualTo(Verdict.DONE);
         found(seat, keys);
     }

@@ -78,7 +78,7 @@ final class RunResults {
                     case Operation.Transfer transfer ->
                         List.of(AccountName.of(transfer.recipient()), Long.toString(transfer.amount()), "");
                     case Operation.Enrol enrol ->
-                        List.of(createdAccount(result), "", enrol.key().toString());
+                        List.of(createdAccount(result), "", enrol.newKey().key().toString());
                     default -> throw new IllegalArgumentException("a sheet holds only payments and enrolments");
                 });
         cells.addAll(

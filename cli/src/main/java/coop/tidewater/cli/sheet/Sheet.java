@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -45,10 +46,10 @@ public record Sheet(Path file, List<Row> rows) {
 
     public static Sheet ofEnrolments(Path file) throws IOException {
         var seen = new HashSet<PublicKey>();
-        return read(file, List.of("key"), cells -> {
-            require(cells.getFirst().matches("\\p{XDigit}{64}"), "a key is 64 hexadecimal digits");
-            PublicKey key = PublicKey.fromHex(cells.getFirst());
-            require(seen.add(key), "an earlier row has the same key");
+        return read(file, List.of("code"), cells -> {
+            NewKey key = NewKey.fromCode(cells.getFirst());
+            require(key.isForEnrolment(), "the code is not for a new account");
+            require(seen.add(key.key()), "an earlier row has the same key");
             return new Operation.Enrol(key);
         });
     }

@@ -4,8 +4,8 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.Settings;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -138,11 +139,16 @@ public record Wallet(Path path) {
                         "the key " + text + " has no account yet; see 'commons enrol' and 'commons key link'"));
     }
 
-    /** From what a user typed: a public key in hexadecimal, or the name of a key here. */
-    public PublicKey publicKey(String text) {
-        return text.matches("\\p{XDigit}{64}")
-                ? PublicKey.fromHex(text)
-                : key(text).secret().publicKey();
+    /** From what a user typed: a key's code, or the name of a key here, which then proves its possession. */
+    public NewKey newKeyFrom(String text, Function<SigningKey, NewKey> prove) {
+        if (!text.matches(NAME_FORM)) {
+            return NewKey.fromCode(text);
+        }
+        if (key(text).account().isPresent()) {
+            throw new CommandException(
+                    "the key " + text + " has an account already; make another with 'commons key new'");
+        }
+        return prove.apply(key(text).secret());
     }
 
     /**

@@ -35,8 +35,9 @@ public final class Words {
         return switch (operation) {
             case Operation.Transfer transfer ->
                 "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
-            case Operation.Enrol enrol -> "enrols the key " + enrol.key();
-            case Operation.RotateKey rotate -> "changes its key to " + rotate.key();
+            case Operation.Enrol enrol -> "enrols the key " + enrol.newKey().key();
+            case Operation.RotateKey rotate ->
+                "changes its key to " + rotate.newKey().key();
             case Operation.CreateSpace create ->
                 "creates the " + (create.open() ? "open" : "closed") + " space \"" + harmless(create.name()) + "\"";
             case Operation.Invite invite ->
@@ -47,10 +48,14 @@ public final class Words {
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();
             case Operation.Publish publish -> "posts " + publish.body().length + " bytes to space " + publish.space();
             case Operation.Erase erase -> "erases post " + erase.post();
-            case Operation.AppointSteward appoint -> "appoints as steward the key " + appoint.key();
+            case Operation.AppointSteward appoint ->
+                "appoints as steward the key " + appoint.newKey().key();
             case Operation.Propose propose -> "proposes to " + of(propose.change());
-            case Operation.Approve approve -> "approves proposal " + approve.proposal();
+            case Operation.Approve approve ->
+                "approves proposal " + approve.proposal() + ", to " + of(approve.change());
             case Operation.Enact enact -> "enacts proposal " + enact.proposal();
+            case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
+            case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };
     }
 
@@ -61,6 +66,7 @@ public final class Words {
                 "replace a seat by " + of(replace.candidate().seat());
             case Change.Remove remove -> "remove node " + remove.seat();
             case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
+            case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };
     }
 

@@ -45,7 +45,7 @@ final class Operators implements AutoCloseable {
         long number = proposal.created().orElseThrow();
         seated.stream()
                 .skip(1)
-                .map(operator -> perform(operator, new Operation.Approve(number)))
+                .map(operator -> perform(operator, new Operation.Approve(number, change)))
                 .toList()
                 .forEach(CompletableFuture::join);
         Verdict verdict =

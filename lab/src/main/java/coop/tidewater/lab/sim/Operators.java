@@ -91,7 +91,7 @@ final class Operators {
             sign(seats.getFirst(), new Operation.Propose(change), governance);
         } else if (proposal.get().approvers().size() < governance.roster().supermajority()) {
             seats.forEach(
-                    seat -> sign(seat, new Operation.Approve(proposal.get().number()), governance));
+                    seat -> sign(seat, new Operation.Approve(proposal.get().number(), change), governance));
         } else {
             sign(seats.getLast(), new Operation.Enact(proposal.get().number()), governance);
         }

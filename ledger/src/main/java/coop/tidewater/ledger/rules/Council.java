@@ -22,10 +22,12 @@ import java.util.stream.Stream;
  */
 final class Council {
     private final Records records;
+    private final Sanctions sanctions;
     private final long timeMillis;
     private final Roster epochRoster;
 
-    Council(Records records, long timeMillis) {
+    Council(Records records, Sanctions sanctions, long timeMillis) {
+        this.sanctions = sanctions;
         this.records = records;
         this.timeMillis = timeMillis;
         this.epochRoster = records.governance().roster();
@@ -44,16 +46,8 @@ final class Council {
         records.setGovernance(change.apply(governance()));
     }
 
-    Optional<Integer> seatOperatedBy(Signer signer) {
-        return governance().operators().stream()
-                .filter(operator -> operator.account() == signer.number())
-                .map(Governance.Operator::seat)
-                .filter(this::isSeated)
-                .findFirst();
-    }
-
     Outcome asOperator(Signer signer, Function<Integer, Outcome> act) {
-        return seatOperatedBy(signer).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
+        return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
     }
 
     Outcome propose(int seat, Change change) {
@@ -72,9 +66,13 @@ final class Council {
         return Outcome.creating(proposal.number());
     }
 
-    Outcome approve(int seat, long number) {
-        if (find(number).isEmpty()) {
+    Outcome approve(int seat, long number, Change change) {
+        Optional<Proposal> found = find(number);
+        if (found.isEmpty()) {
             return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
+        }
+        if (!found.get().change().equals(change)) {
+            return Outcome.of(Verdict.PROPOSAL_DIFFERS);
         }
         keep(openProposals().map(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal));
         return Outcome.DONE;
@@ -103,6 +101,7 @@ final class Council {
             case Change.Replace(Candidate candidate) -> seat(candidate.seat());
             case Change.Remove(int seat) -> unseat(seat);
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
+            case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
         }
         return Verdict.DONE;
     }
@@ -124,6 +123,7 @@ final class Council {
             when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
             case Change.Issue issue ->
                 issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
+            case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
         };
     }
 
@@ -162,6 +162,8 @@ final class Council {
             long account = records.accounts().add(Account.member(seat.operatorKey(), seat.id(), 0));
             change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
         }
+        // An operator who was frozen while out of the roster could not vote otherwise.
+        sanctions.setFrozen(governance().operatorAccount(seat.id()).orElseThrow(), false);
         setSeats(Stream.concat(seatsOtherThan(seat.id()), Stream.of(seat)));
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Standing;
@@ -23,6 +24,7 @@ public final class Rules {
     private final Records.Array<Account> accounts;
     private final long timeMillis;
     private final SpaceRules spaces;
+    private final Sanctions sanctions;
     private final Council council;
     private final Court court;
 
@@ -31,7 +33,8 @@ public final class Rules {
         this.accounts = records.accounts();
         this.timeMillis = timeMillis;
         this.spaces = new SpaceRules(records, timeMillis);
-        this.council = new Council(records, timeMillis);
+        this.sanctions = new Sanctions(records);
+        this.council = new Council(records, sanctions, timeMillis);
         this.court = new Court(council, discipline, height, timeMillis);
     }
 
@@ -61,8 +64,8 @@ public final class Rules {
     private Outcome perform(Signer signer, Operation operation) {
         return switch (operation) {
             case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
-            case Operation.Enrol(PublicKey key) -> enrol(signer, key);
-            case Operation.RotateKey(PublicKey key) -> Outcome.of(rotateKey(signer, key));
+            case Operation.Enrol(NewKey newKey) -> enrol(signer, newKey.key());
+            case Operation.RotateKey(NewKey newKey) -> Outcome.of(rotateKey(signer, newKey.key()));
             case Operation.CreateSpace(String name, boolean open) -> spaces.create(signer, name, open);
             case Operation.Invite(long space, long member) -> Outcome.of(spaces.invite(signer, space, member));
             case Operation.Join(long space) -> Outcome.of(spaces.join(signer, space));
@@ -71,12 +74,16 @@ public final class Rules {
                 Outcome.of(spaces.setRole(signer, space, member, role));
             case Operation.Publish(long space, byte[] body) -> spaces.publish(signer, space, body);
             case Operation.Erase(long post) -> Outcome.of(spaces.erase(signer, post));
-            case Operation.AppointSteward(PublicKey key) ->
-                council.asOperator(signer, seat -> appointSteward(seat, key));
+            case Operation.AppointSteward(NewKey newKey) ->
+                council.asOperator(signer, seat -> appointSteward(seat, newKey.key()));
             case Operation.Propose(Change change) -> council.asOperator(signer, seat -> council.propose(seat, change));
-            case Operation.Approve(long proposal) ->
-                council.asOperator(signer, seat -> council.approve(seat, proposal));
+            case Operation.Approve(long proposal, Change change) ->
+                council.asOperator(signer, seat -> council.approve(seat, proposal, change));
             case Operation.Enact(long proposal) -> council.asOperator(signer, seat -> council.enact(proposal));
+            case Operation.DismissSteward(long account) ->
+                council.asOperator(signer, seat -> Outcome.of(sanctions.dismiss(seat, account)));
+            case Operation.SetFrozen(long account, boolean frozen) ->
+                council.asOperator(signer, seat -> Outcome.of(sanctions.setFrozen(seat, account, frozen)));
         };
     }
 
@@ -97,6 +104,9 @@ public final class Rules {
         if (!steward.account().steward()) {
             return Outcome.of(Verdict.NOT_A_STEWARD);
         }
+        if (records.governance().hasLeft(steward.account().coop())) {
+            return Outcome.of(Verdict.COOP_HAS_LEFT);
+        }
         return Outcome.creating(
                 accounts.add(Account.member(key, steward.account().coop(), 0)));
     }
@@ -106,7 +116,7 @@ public final class Rules {
     }
 
     private Verdict rotateKey(Signer signer, PublicKey key) {
-        if (council.seatOperatedBy(signer).isPresent()) {
+        if (records.governance().seatOperatedBy(signer.number()).isPresent()) {
             return Verdict.KEY_HELD_BY_ROSTER;
         }
         accounts.change(signer.number(), account -> account.withKey(key));

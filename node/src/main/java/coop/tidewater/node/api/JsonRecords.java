@@ -40,6 +40,7 @@ final class JsonRecords {
                 .put("key", account.key().toString())
                 .put("coop", account.coop())
                 .put("steward", account.steward())
+                .put("frozen", account.frozen())
                 .put("balance", account.balance())
                 .put("nextNumber", account.used().next())
                 .set("roles", roles);
@@ -106,6 +107,8 @@ final class JsonRecords {
             case Change.Remove remove -> Json.object().put("remove", remove.seat());
             case Change.Issue issue ->
                 Json.object().put("issue", issue.amount()).put("to", AccountName.of(issue.recipient()));
+            case Change.SetFrozen set ->
+                Json.object().put(set.frozen() ? "freeze" : "unfreeze", AccountName.of(set.account()));
         };
     }
 

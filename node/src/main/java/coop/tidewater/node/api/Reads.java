@@ -81,7 +81,7 @@ final class Reads {
             case NUMBER_USED, NUMBER_RETIRED ->
                 receipt(action.id()).or(() -> Optional.of(ledger.mayHaveSkipped(action, oldBlocks) ? SKIPPED : closed));
             case EXPIRED -> Optional.of(closed);
-            case OPEN, UNKNOWN_SIGNER, WRONG_KEY -> Optional.empty();
+            case OPEN, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
         };
     }
 

@@ -75,6 +75,9 @@ final class Vetting {
         }
         return action.verifies(network)
                 ? Optional.empty()
-                : Optional.of(new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key"));
+                : Optional.of(
+                        new Problem(
+                                Code.BAD_SIGNATURE,
+                                "it was not made over these bytes by the action's key, or a new key's proof of possession fails"));
     }
 }

@@ -11,6 +11,7 @@ import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -152,8 +153,7 @@ class DeskTest {
     void whatTheCoreHasTakenIsNeverCalledRefused() throws Exception {
         var rotatedAway = client.submit(node.payment(0));
         node.submitted.take();
-        node.order(List.of(
-                node.sign(0, new Operation.RotateKey(SigningKey.generate().publicKey()))));
+        node.order(List.of(node.sign(0, new Operation.RotateKey(NewKey.forRotation(SigningKey.generate(), 0)))));
         assertThat(failureOf(rotatedAway).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
 
         var halted = client.submit(node.payment(2));

@@ -157,9 +157,9 @@ final class ScriptedNode implements Host, AutoCloseable {
     void admitAnotherSeat() {
         int seats = ledger.roster().size();
         long proposal = ledger.governance().proposalCount();
-        var actions =
-                new ArrayList<>(List.of(sign(members, new Operation.Propose(new Change.Admit(candidate(seats))))));
-        IntStream.range(1, 4).forEach(id -> actions.add(sign(members + id, new Operation.Approve(proposal))));
+        var change = new Change.Admit(candidate(seats));
+        var actions = new ArrayList<>(List.of(sign(members, new Operation.Propose(change))));
+        IntStream.range(1, 4).forEach(id -> actions.add(sign(members + id, new Operation.Approve(proposal, change))));
         actions.add(sign(members, new Operation.Enact(proposal)));
         assertThat(order(actions).block().header().endsEpoch()).isTrue();
     }

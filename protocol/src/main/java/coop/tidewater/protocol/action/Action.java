@@ -96,10 +96,20 @@ public final class Action {
         return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
     }
 
+    /** Whether its signature holds, and so does that of any new key in it. */
     public boolean verifies(Hash network) {
         int signedBytes = bytes.length - Signature.BYTES;
         var signature = Signature.of(Arrays.copyOfRange(bytes, signedBytes, bytes.length));
-        return isFor(network) && key.verifies(message(network, bytes, signedBytes), signature);
+        return isFor(network) && key.verifies(message(network, bytes, signedBytes), signature) && provesPossession();
+    }
+
+    private boolean provesPossession() {
+        return switch (operation) {
+            case Operation.Enrol(NewKey newKey) -> newKey.isForEnrolment();
+            case Operation.AppointSteward(NewKey newKey) -> newKey.isForEnrolment();
+            case Operation.RotateKey(NewKey newKey) -> newKey.isForRotationOf(signer);
+            default -> true;
+        };
     }
 
     private static byte[] message(Hash network, byte[] content, int length) {

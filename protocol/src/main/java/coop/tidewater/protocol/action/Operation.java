@@ -2,7 +2,6 @@ package coop.tidewater.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
@@ -19,8 +18,8 @@ public sealed interface Operation {
         int kind = in.octet();
         return switch (kind) {
             case 1 -> new Transfer(in.varint(), in.varint());
-            case 2 -> new Enrol(PublicKey.decode(in));
-            case 3 -> new RotateKey(PublicKey.decode(in));
+            case 2 -> new Enrol(NewKey.decode(in));
+            case 3 -> new RotateKey(NewKey.decode(in));
             case 4 -> new CreateSpace(in.text(Space.MAX_NAME_BYTES), in.flag());
             case 5 -> new Invite(in.varint(), in.varint());
             case 6 -> new Join(in.varint());
@@ -28,10 +27,12 @@ public sealed interface Operation {
             case 8 -> new SetRole(in.varint(), in.varint(), Role.decode(in));
             case 9 -> new Publish(in.varint(), in.bytes(Post.MAX_BODY_BYTES));
             case 10 -> new Erase(in.varint());
-            case 11 -> new AppointSteward(PublicKey.decode(in));
+            case 11 -> new AppointSteward(NewKey.decode(in));
             case 12 -> new Propose(Change.decode(in));
-            case 13 -> new Approve(in.varint());
+            case 13 -> new Approve(in.varint(), Change.decode(in));
             case 14 -> new Enact(in.varint());
+            case 15 -> new DismissSteward(in.varint());
+            case 16 -> new SetFrozen(in.varint(), in.flag());
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -48,17 +49,17 @@ public sealed interface Operation {
     }
 
     /** A steward opens an account for a member of the steward's co-op. */
-    record Enrol(PublicKey key) implements Operation {
+    record Enrol(NewKey newKey) implements Operation {
         @Override
         public void encode(Encoder out) {
-            key.encode(out.octet(2));
+            newKey.encode(out.octet(2));
         }
     }
 
-    record RotateKey(PublicKey key) implements Operation {
+    record RotateKey(NewKey newKey) implements Operation {
         @Override
         public void encode(Encoder out) {
-            key.encode(out.octet(3));
+            newKey.encode(out.octet(3));
         }
     }
 
@@ -130,10 +131,10 @@ public sealed interface Operation {
     }
 
     /** An operator opens an account for a steward of the operator's co-op. */
-    record AppointSteward(PublicKey key) implements Operation {
+    record AppointSteward(NewKey newKey) implements Operation {
         @Override
         public void encode(Encoder out) {
-            key.encode(out.octet(11));
+            newKey.encode(out.octet(11));
         }
     }
 
@@ -145,10 +146,11 @@ public sealed interface Operation {
         }
     }
 
-    record Approve(long proposal) implements Operation {
+    /** It repeats the change, so that it can never count for another proposal that gets the same number. */
+    record Approve(long proposal, Change change) implements Operation {
         @Override
         public void encode(Encoder out) {
-            out.octet(13).varint(proposal);
+            change.encode(out.octet(13).varint(proposal));
         }
     }
 
@@ -157,6 +159,22 @@ public sealed interface Operation {
         @Override
         public void encode(Encoder out) {
             out.octet(14).varint(proposal);
+        }
+    }
+
+    /** An operator makes a steward of the operator's co-op an ordinary member. */
+    record DismissSteward(long account) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(15).varint(account);
+        }
+    }
+
+    /** An operator stops the actions of an account of the operator's co-op, or allows them again. No credit moves. */
+    record SetFrozen(long account, boolean frozen) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(16).varint(account).flag(frozen);
         }
     }
 }

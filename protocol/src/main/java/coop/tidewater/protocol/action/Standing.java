@@ -1,8 +1,6 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.Optional;
 
 /** Whether an action with a good signature can take a position. All but {@link #OPEN} leave no trace in the order. */
@@ -17,24 +15,29 @@ public enum Standing {
     /** Not final: the account may be enrolled in a later block. */
     UNKNOWN_SIGNER,
     /** Not final: the signer may rotate to this key in a later block. */
-    WRONG_KEY;
+    WRONG_KEY,
+    /** Not final: the account may be unfrozen in a later block. */
+    FROZEN;
 
     /** An action's standing against its signer's account, in a block of the given time. */
     public static Standing of(Action action, Optional<Account> signer, long timeMillis) {
-        return signer.map(account -> of(action, account.key(), account.used().use(action.number()), timeMillis))
+        return signer.map(account -> of(action, account, timeMillis))
                 .orElse(action.hasExpiredAt(timeMillis) ? EXPIRED : UNKNOWN_SIGNER);
     }
 
     /** The number comes first, so that an action that was applied is never reported as merely expired. */
-    public static Standing of(Action action, PublicKey signersKey, UsedNumbers.Use use, long timeMillis) {
-        return switch (use) {
+    private static Standing of(Action action, Account signer, long timeMillis) {
+        return switch (signer.used().use(action.number())) {
             case USED -> NUMBER_USED;
             case RETIRED -> NUMBER_RETIRED;
             case FREE -> {
                 if (action.hasExpiredAt(timeMillis)) {
                     yield EXPIRED;
                 }
-                yield action.key().equals(signersKey) ? OPEN : WRONG_KEY;
+                if (signer.frozen()) {
+                    yield FROZEN;
+                }
+                yield action.key().equals(signer.key()) ? OPEN : WRONG_KEY;
             }
         };
     }

@@ -14,7 +14,7 @@ public enum Verdict {
     NO_SUCH_SPACE(2, "there is no such space"),
     NO_SUCH_POST(3, "there is no such post"),
     INSUFFICIENT_FUNDS(4, "the signer has too few credits"),
-    NOT_A_STEWARD(5, "only a steward may enrol members"),
+    NOT_A_STEWARD(5, "only a steward may enrol members, or be dismissed"),
     NOT_INVITED(6, "the space is joined by invitation"),
     ALREADY_IN_SPACE(7, "the member is already in the space"),
     NOT_IN_SPACE(8, "the member is not in the space"),
@@ -36,7 +36,11 @@ public enum Verdict {
     KEY_IN_USE(24, "another node in the roster has one of those keys"),
     KEY_DISGRACED(25, "that node key has signed a fork or a forgery"),
     POSSESSION_UNPROVED(26, "the proof of possession of the block key does not hold"),
-    SUPPLY_OVERFLOW(27, "there would be more than 2^63 - 1 credits");
+    SUPPLY_OVERFLOW(27, "there would be more than 2^63 - 1 credits"),
+    PROPOSAL_DIFFERS(28, "the proposal with that number is for another change"),
+    ANOTHER_COOP(29, "the account belongs to another co-op"),
+    COOP_HAS_LEFT(30, "the steward's co-op has lost its seat"),
+    OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

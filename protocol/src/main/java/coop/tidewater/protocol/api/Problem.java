@@ -15,7 +15,7 @@ public record Problem(Code code, String detail) implements Response {
 
     private static final int MAX_DETAIL_CHARS = MAX_DETAIL_BYTES / 3;
 
-    /** Encoded by its place in this list, so add only at the end. */
+    /** Encoded by its place in this list, so add only after the last that a node sends. */
     public enum Code {
         MALFORMED(400, "The request is malformed"),
         TOO_LARGE(413, "The request is too large"),
@@ -30,6 +30,7 @@ public record Problem(Code code, String detail) implements Response {
         NOT_READY(503, "The node is not serving"),
         BEHIND(503, "The node has not reached that position"),
         OUTCOME_UNKNOWN(504, "The outcome is unknown"),
+        FROZEN(403, "The account is frozen"),
         /** Found by a client, never sent by a node: there was no connection, so nothing was sent. */
         UNREACHABLE(503, "The node cannot be reached"),
         /** Found by a client, never sent by a node. */
@@ -82,6 +83,7 @@ public record Problem(Code code, String detail) implements Response {
             case EXPIRED -> new Problem(Code.EXPIRED, "it was never applied, and never will be");
             case UNKNOWN_SIGNER -> new Problem(Code.WRONG_KEY, "there is no account " + action.signer());
             case WRONG_KEY -> new Problem(Code.WRONG_KEY, "account " + action.signer() + " has another key");
+            case FROZEN -> new Problem(Code.FROZEN, "it keeps its credits and can be paid; ask its co-op");
             case OPEN -> throw new IllegalArgumentException("nothing is wrong with " + action);
         };
     }

@@ -10,15 +10,17 @@ import java.util.Optional;
  *
  * @param key the one key that speaks for it now
  * @param steward whether it may enrol members into its co-op
+ * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
  */
-public record Account(PublicKey key, int coop, boolean steward, long balance, UsedNumbers used, Roles roles)
+public record Account(
+        PublicKey key, int coop, boolean steward, boolean frozen, long balance, UsedNumbers used, Roles roles)
         implements StateRecord {
     public static Account member(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, false, balance, UsedNumbers.none(), Roles.NONE);
+        return new Account(key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE);
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, true, balance, UsedNumbers.none(), Roles.NONE);
+        return new Account(key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE);
     }
 
     public Optional<Role> roleIn(long space) {
@@ -30,21 +32,30 @@ public record Account(PublicKey key, int coop, boolean steward, long balance, Us
     }
 
     public Account withKey(PublicKey newKey) {
-        return new Account(newKey, coop, steward, balance, used, roles);
+        return new Account(newKey, coop, steward, frozen, balance, used, roles);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, newBalance, used, roles);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, balance, used, newRoles);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles);
+    }
+
+    public Account dismissed() {
+        return new Account(key, coop, false, frozen, balance, used, roles);
+    }
+
+    public Account withFrozen(boolean isFrozen) {
+        return new Account(key, coop, steward, isFrozen, balance, used, roles);
     }
 
     public static Account decode(Decoder in) {
         return new Account(
                 PublicKey.decode(in),
                 in.varint(Integer.MAX_VALUE),
+                in.flag(),
                 in.flag(),
                 in.varint(),
                 UsedNumbers.decode(in),
@@ -54,7 +65,7 @@ public record Account(PublicKey key, int coop, boolean steward, long balance, Us
     @Override
     public void encode(Encoder out) {
         key.encode(out);
-        used.encode(out.varint(coop).flag(steward).varint(balance));
+        used.encode(out.varint(coop).flag(steward).flag(frozen).varint(balance));
         roles.encode(out);
     }
 }

@@ -18,6 +18,7 @@ public sealed interface Change {
             case 2 -> new Remove(in.varint(Seat.MAX_ID));
             case 3 -> new Replace(Candidate.decode(in));
             case 4 -> new Issue(in.varint(), in.varint());
+            case 5 -> new SetFrozen(in.varint(), in.flag());
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
     }
@@ -54,6 +55,14 @@ public sealed interface Change {
         @Override
         public void encode(Encoder out) {
             out.octet(4).varint(recipient).varint(amount);
+        }
+    }
+
+    /** Freezes or unfreezes any co-op's account: for when that co-op has no operator, or one who will not. */
+    record SetFrozen(long account, boolean frozen) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(5).varint(account).flag(frozen);
         }
     }
 }

@@ -62,6 +62,20 @@ public record Governance(
                 .findFirst();
     }
 
+    /** The seat in the roster whose operator signs as this account. */
+    public Optional<Integer> seatOperatedBy(long account) {
+        return operators.stream()
+                .filter(operator -> operator.account() == account)
+                .map(Operator::seat)
+                .filter(seat -> roster.creatorOf(seat) >= 0)
+                .findFirst();
+    }
+
+    /** Whether the co-op had a seat, and was removed or suspended. */
+    public boolean hasLeft(int coop) {
+        return roster.creatorOf(coop) < 0 && operatorAccount(coop).isPresent();
+    }
+
     public boolean hasConvicted(PublicKey nodeKey) {
         return convictions.stream().anyMatch(conviction -> conviction.nodeKey().equals(nodeKey));
     }
