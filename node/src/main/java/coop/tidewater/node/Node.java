@@ -129,7 +129,11 @@ public final class Node implements AutoCloseable {
                 seed);
         announce(genesis, start, keys);
         var settings = Settings.standard(
-                config.eventMillis(), config.uplinkBytesPerSecond(), config.sharesChecking(), config.replayLimit());
+                        config.eventMillis(),
+                        config.uplinkBytesPerSecond(),
+                        config.sharesChecking(),
+                        config.replayLimit())
+                .withMempool(Runtime.getRuntime().maxMemory() * 3 / 32);
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         var metrics = new Metrics(registry);

@@ -2,17 +2,17 @@ package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Progress;
 import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** The replica as the API sees it, from other threads. */
 record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads threads) implements Host {
@@ -33,16 +33,18 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
     }
 
     @Override
-    public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
+    public AdmissionPolicy admission() {
+        return loop.admission();
+    }
+
+    @Override
+    public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {
         loop.post(replica -> {
-            var left = new ArrayList<Item>();
-            for (Item action : actions) {
-                if (replica.submit(action, manner) != Submission.TAKEN) {
-                    left.add(action);
+            for (IncomingAction action : actions) {
+                Submission verdict = replica.submit(action);
+                if (verdict != Submission.TAKEN) {
+                    refused.accept(action, verdict);
                 }
-            }
-            if (!left.isEmpty()) {
-                refused.accept(left);
             }
         });
     }

@@ -4,6 +4,7 @@ import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Progress;
 import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -32,6 +33,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
+    private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private long progressDueMillis;
     private long lastTakenNanos = System.nanoTime();
 
@@ -61,6 +63,11 @@ final class ReplicaLoop implements Mesh.Listener {
 
     Phase phase() {
         return phase;
+    }
+
+    /** As of a moment ago. */
+    AdmissionPolicy admission() {
+        return admission;
     }
 
     int backlog() {
@@ -105,6 +112,7 @@ final class ReplicaLoop implements Mesh.Listener {
             progressDueMillis = clock.nowMillis() + PROGRESS_MILLIS;
             Progress now = replica.progress();
             progress = now;
+            admission = replica.admission();
             // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
             // One that has lost its seat too will never get them back, and its reads would only grow older.
             if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {

@@ -10,9 +10,11 @@ import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Effects;
 import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Settings;
+import coop.tidewater.node.core.edge.Submission;
 import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -30,7 +32,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -149,9 +151,14 @@ public final class LyingNode implements Tap, Insider {
             }
 
             @Override
-            public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
+            public AdmissionPolicy admission() {
+                return real.admission();
+            }
+
+            @Override
+            public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {
                 if (!middleman.ignoresClients()) {
-                    real.submit(actions, manner, refused);
+                    real.submit(actions, refused);
                 }
             }
 

@@ -6,11 +6,12 @@ import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.node.core.edge.Submission;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -186,8 +188,9 @@ public final class PlayedNodes implements AutoCloseable {
         }
 
         @Override
-        public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
-            gossipThread.execute(() -> gossip.spread(actions));
+        public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {
+            gossipThread.execute(() ->
+                    gossip.spread(actions.stream().map(IncomingAction::item).toList()));
         }
 
         @Override

@@ -8,7 +8,6 @@ import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Traffic;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Role;
@@ -183,7 +182,7 @@ final class Crowd {
         while (asked.cardinality() < Math.min(fanout, plan.nodes())) {
             asked.set(anyNode());
         }
-        asked.stream().forEach(node -> ask(errand, node, desk -> desk.submit(errand, Manner.REPEAT)));
+        asked.stream().forEach(node -> ask(errand, node, desk -> desk.submit(errand, true)));
     }
 
     private int anyNode() {
@@ -191,7 +190,7 @@ final class Crowd {
     }
 
     private void send(Errand errand, int node) {
-        ask(errand, node, desk -> desk.submit(errand, Manner.PLAIN));
+        ask(errand, node, desk -> desk.submit(errand, false));
     }
 
     private void ask(Errand errand, int node, Consumer<Desk> request) {

@@ -2,9 +2,11 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.lab.workload.Population;
 import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.IncomingAction;
+import coop.tidewater.protocol.action.Action;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -22,10 +24,17 @@ final class Desk {
     }
 
     /** A refusal is not sent back, since it would not shorten the client's wait. */
-    void submit(Errand errand, Manner manner) {
-        if (!answers(errand) && replica.submit(errand.item, manner) == Submission.TAKEN) {
+    void submit(Errand errand, boolean isRepeat) {
+        if (!answers(errand) && replica.submit(incoming(errand.action, isRepeat)) == Submission.TAKEN) {
             waiting.add(errand);
         }
+    }
+
+    /** Operators, who are not of the population, count with the first co-op. */
+    private IncomingAction incoming(Action action, boolean isRepeat) {
+        Population population = world.plan().population();
+        int coop = action.signer() < population.people() ? population.coopOf((int) action.signer()) : 0;
+        return new IncomingAction(action.toItem(), action.signer(), coop, population.membersOf(coop).length, isRepeat);
     }
 
     /** A block has been certified. */

@@ -17,7 +17,8 @@ import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -40,7 +41,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -107,9 +108,9 @@ class ProbeTest {
         }
 
         @Override
-        public void submit(List<Item> items, Manner manner, Consumer<List<Item>> refused) {
+        public void submit(List<IncomingAction> items, BiConsumer<IncomingAction, Submission> refused) {
             List<Action> actions =
-                    items.stream().map(item -> Action.of(item.bytes())).toList();
+                    items.stream().map(item -> Action.of(item.item().bytes())).toList();
             var event = new CheckedEvent(Hash.ZERO, 0, actions, List.of());
             BlockHeader header = ledger.apply(0, ledger.applied().nextRound(), 1, List.of(event))
                     .orElseThrow()

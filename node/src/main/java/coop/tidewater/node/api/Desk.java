@@ -2,7 +2,8 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
-import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -14,16 +15,10 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -33,28 +28,29 @@ import java.util.function.BiConsumer;
  * receipt, a proof that there can be none, or "outcome unknown".
  */
 final class Desk {
-    static final Problem BUSY =
+    private static final Problem BUSY =
             new Problem(Code.OVERLOADED, "it has too much to order, or too few of its peers take part");
-    static final Problem SLOW_DOWN = new Problem(
-            Code.OVERLOADED, BUSY.detail() + "; this account has many actions waiting, and should send fewer");
-    static final Problem FULL = new Problem(Code.OVERLOADED, "too many actions wait here for their receipts");
+    private static final Problem OVER_SHARE =
+            new Problem(Code.TOO_MANY, "this account has more actions waiting here than its share; send fewer");
+    private static final Problem ON_ITS_WAY =
+            new Problem(Code.OUTCOME_UNKNOWN, "the action is on its way, and an earlier request will get its receipt");
 
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
     private static final Duration REVIEW_AFTER = Duration.ofSeconds(1);
 
     /** An action that has passed the {@link Vetting}. */
-    record Arrival(Action action, Ticket ticket) {}
+    record Arrival(Action action, IncomingAction incoming, Ticket ticket) {}
 
     private static final class Pending {
         final Action action;
         final List<Ticket> waiters = new ArrayList<>(1);
         final long takenNanos;
-        long reviewedNanos;
+        long reviewNanos;
 
         Pending(Action action, long takenNanos) {
             this.action = action;
             this.takenNanos = takenNanos;
-            this.reviewedNanos = takenNanos;
+            this.reviewNanos = takenNanos + REVIEW_AFTER.toNanos();
         }
     }
 
@@ -63,10 +59,9 @@ final class Desk {
     private final Executor thread;
     private final BiConsumer<Action, List<Ticket>> conclude;
     private final Map<Hash, Pending> pending = new ConcurrentHashMap<>();
-    private final Map<Long, Integer> countByAccount = new HashMap<>();
-    private final AtomicLong pendingBytes = new AtomicLong();
+
     private final List<Item> settled = new ArrayList<>();
-    private final Turnstile turnstile = new Turnstile(new SplittableRandom());
+
     private long receiptedHeight;
 
     /** @param conclude answers the clients of an action that can no longer be applied, on another thread */
@@ -87,81 +82,49 @@ final class Desk {
         return pending.containsKey(action.id());
     }
 
-    /** Any thread may ask. */
-    boolean hasRoom(boolean modest) {
-        return Limits.hasRoom(pending.size(), Limits.MAX_PENDING_ACTIONS, modest)
-                && Limits.hasRoom(pendingBytes.get(), Limits.MAX_PENDING_BYTES, modest);
-    }
-
-    /** Any thread may ask, once for each action. */
-    boolean admitsAnother() {
-        return turnstile.admits(System.nanoTime());
+    static Problem refusal(Submission verdict) {
+        return verdict == Submission.OVER_SHARE ? OVER_SHARE : BUSY;
     }
 
     /** Any thread may call this, with actions that were still open at that height or later. */
     void take(List<Arrival> arrivals, long checkedAtHeight) {
         thread.execute(() -> {
-            var taken = new LinkedHashMap<Manner, List<Pending>>();
+            var fresh = new ArrayList<IncomingAction>(arrivals.size());
+            long nowNanos = System.nanoTime();
             for (Arrival arrival : arrivals) {
                 // A block that came in between may hold the action, and its receipts have gone by.
                 if (checkedAtHeight < receiptedHeight && ledger.standing(arrival.action()) != Standing.OPEN) {
                     conclude.accept(arrival.action(), List.of(arrival.ticket()));
-                } else {
-                    admit(arrival.action(), arrival.ticket())
-                            .ifPresent(fresh -> taken.computeIfAbsent(mannerOf(arrival), _ -> new ArrayList<>())
-                                    .add(fresh));
+                    continue;
                 }
+                Pending entry = pending.computeIfAbsent(arrival.action().id(), _ -> {
+                    fresh.add(arrival.incoming());
+                    return new Pending(arrival.action(), nowNanos);
+                });
+                join(entry, arrival, nowNanos);
             }
-            taken.forEach(this::submit);
+            host.submit(fresh, (action, verdict) -> thread.execute(() -> takeBack(action.item(), verdict)));
         });
     }
 
-    private Manner mannerOf(Arrival arrival) {
-        return new Manner(
-                arrival.ticket().request() instanceof Request.Submit submit && submit.isRepeat(),
-                countByAccount.getOrDefault(arrival.action().signer(), 0) > Limits.MODEST_PER_ACCOUNT);
-    }
-
-    /** Present if the action is new to the desk and now on it. */
-    private Optional<Pending> admit(Action action, Ticket ticket) {
-        Pending known = pending.get(action.id());
-        int accountCount = countByAccount.getOrDefault(action.signer(), 0);
-        if (known != null && known.waiters.size() < Limits.MAX_WAITERS_PER_ACTION) {
-            known.waiters.add(ticket);
-            ticket.acknowledge();
-        } else if (known != null) {
-            ticket.answer(Code.OUTCOME_UNKNOWN, "the action is on its way, and too many wait for it already");
-        } else if (accountCount >= Limits.MAX_PENDING_PER_ACCOUNT) {
-            ticket.answer(Code.TOO_MANY, "the account has " + accountCount + " actions waiting here");
-        } else if (!hasRoom(
-                accountCount < Limits.MODEST_PER_ACCOUNT && ticket.caller().isModest())) {
-            ticket.answer(FULL);
+    /** A client that repeats itself to the same node all through a long wait would otherwise hold ever more memory. */
+    private void join(Pending entry, Arrival arrival, long nowNanos) {
+        Ticket ticket = arrival.ticket();
+        boolean waitsAlready = arrival.incoming().isRepeat()
+                && nowNanos - entry.takenNanos > REVIEW_AFTER.toNanos()
+                && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
+        if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
+            ticket.answer(ON_ITS_WAY);
         } else {
-            var fresh = new Pending(action, System.nanoTime());
-            fresh.waiters.add(ticket);
+            entry.waiters.add(ticket);
             ticket.acknowledge();
-            pending.put(action.id(), fresh);
-            countByAccount.put(action.signer(), accountCount + 1);
-            pendingBytes.addAndGet(action.bytes().length);
-            return Optional.of(fresh);
         }
-        return Optional.empty();
     }
 
-    private void submit(Manner manner, List<Pending> taken) {
-        List<Item> items = taken.stream().map(entry -> entry.action.toItem()).toList();
-        host.submit(items, manner, refused -> thread.execute(() -> takeBack(manner, taken, Set.copyOf(refused))));
-    }
-
-    private void takeBack(Manner manner, List<Pending> offered, Set<Item> refused) {
-        // A bulk action may be refused only to slow its sender, which is no reason to turn others away.
-        if (!manner.isBulk()) {
-            turnstile.hostRefused(System.nanoTime());
-        }
-        for (Pending entry : offered) {
-            if (refused.contains(entry.action.toItem()) && remove(entry)) {
-                entry.waiters.forEach(ticket -> ticket.answer(manner.isBulk() ? SLOW_DOWN : BUSY));
-            }
+    private void takeBack(Item item, Submission verdict) {
+        Pending entry = pending.remove(Hash.of(item.bytes()));
+        if (entry != null) {
+            entry.waiters.forEach(ticket -> ticket.answer(refusal(verdict)));
         }
     }
 
@@ -185,8 +148,9 @@ final class Desk {
             if (halted || nowNanos - entry.takenNanos > Request.MAX_WAIT.toNanos()) {
                 String why = halted ? "the node has halted" : "there is no receipt yet";
                 settle(entry, new Problem(Code.OUTCOME_UNKNOWN, why + "; send the same bytes again, to any node"));
-            } else if (nowNanos - entry.reviewedNanos > REVIEW_AFTER.toNanos()) {
-                entry.reviewedNanos = nowNanos;
+            } else if (nowNanos - entry.reviewNanos > 0) {
+                // Ever more seldom, so that a long backlog costs little to keep.
+                entry.reviewNanos = nowNanos + (nowNanos - entry.takenNanos);
                 if (ledger.standing(entry.action) != Standing.OPEN) {
                     settle(entry);
                     conclude.accept(entry.action, entry.waiters);
@@ -202,7 +166,7 @@ final class Desk {
     }
 
     private void settle(Pending entry) {
-        remove(entry);
+        pending.remove(entry.action.id());
         settled.add(entry.action.toItem());
     }
 
@@ -211,14 +175,5 @@ final class Desk {
             host.settle(List.copyOf(settled));
             settled.clear();
         }
-    }
-
-    private boolean remove(Pending entry) {
-        if (!pending.remove(entry.action.id(), entry)) {
-            return false;
-        }
-        countByAccount.computeIfPresent(entry.action.signer(), (_, count) -> count == 1 ? null : count - 1);
-        pendingBytes.addAndGet(-entry.action.bytes().length);
-        return true;
     }
 }

@@ -1,21 +1,28 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** What the API needs of the node that it serves. Any thread may call these, and none of them blocks. */
 public interface Host {
     NodeStatus status();
 
-    /** Offers checked actions for ordering. Those that there is no room for are given back, on any thread. */
-    void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused);
+    /** Whose actions it would take, as of a moment ago. */
+    default AdmissionPolicy admission() {
+        return AdmissionPolicy.OPEN;
+    }
+
+    /** Offers checked actions for ordering. Those that are refused are given back with the reason, on any thread. */
+    void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused);
 
     /** These actions have their receipts or can never have one, so they need not be sent again. */
     void settle(List<Item> actions);

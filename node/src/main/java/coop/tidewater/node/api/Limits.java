@@ -26,20 +26,11 @@ final class Limits {
     /** How many requests of one connection are served before the next connection has its turn. */
     static final int REQUESTS_PER_TURN = 64;
 
-    /** Actions that the node has taken and that have no receipt yet. */
-    static final int MAX_PENDING_ACTIONS = 100_000;
-
-    static final int MAX_PENDING_BYTES = 64 << 20;
-
-    /** Room for a pay run's window of 20,000. */
-    static final int MAX_PENDING_PER_ACCOUNT = 25_000;
-
     static final int MAX_WAITERS_PER_ACTION = 16;
 
     /** The last quarter of the room for connections, actions and held reads is kept for those with no more than this open. */
-    static final int MODEST_PER_ACCOUNT = 16;
-
     static final int MODEST_PER_CONNECTION = 256;
+
     static final int MODEST_PER_ADDRESS = 8;
 
     /** Reads that wait for the node to reach their minimum position. */

@@ -1,6 +1,9 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.ledger.Affiliation;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -16,6 +19,9 @@ import java.util.Optional;
 
 /** The checks that an action passes, on the signature pool, before the {@link Desk} takes it. */
 final class Vetting {
+    /** For a signer that has no account, whose action goes no further. */
+    private static final Affiliation NONE = new Affiliation(0, 1);
+
     private final Ledger ledger;
     private final Hash network;
     private final Host host;
@@ -40,10 +46,13 @@ final class Vetting {
         var passed = new ArrayList<Desk.Arrival>(turn.size());
         for (Ticket ticket : turn) {
             try {
-                Action action =
-                        Action.of(((Request.Submit) ticket.request()).action().bytes());
-                answerAtOnce(action, ticket)
-                        .ifPresentOrElse(ticket::answer, () -> passed.add(new Desk.Arrival(action, ticket)));
+                var submit = (Request.Submit) ticket.request();
+                Action action = Action.of(submit.action().bytes());
+                Affiliation coop = ledger.affiliation(action.signer()).orElse(NONE);
+                var incoming = new IncomingAction(
+                        submit.action(), action.signer(), coop.coop(), coop.weight(), submit.isRepeat());
+                answerAtOnce(action, incoming)
+                        .ifPresentOrElse(ticket::answer, () -> passed.add(new Desk.Arrival(action, incoming, ticket)));
             } catch (MalformedException e) {
                 ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));
             } catch (RuntimeException e) {
@@ -56,7 +65,7 @@ final class Vetting {
     }
 
     /** Empty if the action is to be ordered. The signature, which costs the most, is checked last. */
-    private Optional<Response> answerAtOnce(Action action, Ticket ticket) {
+    private Optional<Response> answerAtOnce(Action action, IncomingAction incoming) {
         if (!action.isFor(network)) {
             return Optional.of(new Problem(Code.WRONG_NETWORK, "this is network " + network));
         }
@@ -67,11 +76,9 @@ final class Vetting {
         if (desk.holds(action)) {
             return Optional.empty(); // These very bytes have passed already.
         }
-        if (!desk.hasRoom(ticket.caller().isModest())) {
-            return Optional.of(Desk.FULL);
-        }
-        if (!desk.admitsAnother()) {
-            return Optional.of(Desk.BUSY);
+        Submission verdict = host.admission().judge(incoming);
+        if (verdict != Submission.TAKEN) {
+            return Optional.of(Desk.refusal(verdict));
         }
         return action.verifies(network)
                 ? Optional.empty()

@@ -4,7 +4,7 @@
  * <pre>
  * The edge      ApiServer, Host, Limits, ApiMetrics
  * Connections   Doorway, ApiTls, Router, WebSocket, Caller, Lane, Ticket
- * Actions       Turnstile, Vetting, Desk
+ * Actions        Vetting, Desk
  * Reads         Reads, HeldReads, Pages
  * Onlookers     Gallery, Usher, Statement, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests

@@ -7,7 +7,6 @@ import coop.tidewater.node.core.chain.Chain;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Effects;
 import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Notary;
 import coop.tidewater.node.core.edge.Progress;
 import coop.tidewater.node.core.edge.Settings;
@@ -20,6 +19,8 @@ import coop.tidewater.node.core.gossip.Epoch;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.node.core.outbox.Outbox;
 import coop.tidewater.node.core.recovery.CatchUp;
 import coop.tidewater.node.core.recovery.Leap;
@@ -52,11 +53,11 @@ public final class Replica {
     /** A round that takes longer than this means that no supermajority is in reach. */
     private static final int STALL_MILLIS = 5_000;
 
-    /** When ordered work waits longer than this to be applied, more work would only lengthen the wait. */
+    /** When a block waits longer than this for its certificate, shares may have been lost. */
     private static final int MAX_BACKLOG_MILLIS = 1_000;
 
     /** A refused client waits, and then asks several nodes. So clients are refused for a delay that is not this node's
-     * own doing, late certificates or blocks still to fetch, only when it is this long. */
+     * own doing, blocks still to fetch, only when it is this long. */
     private static final int MAX_LAG_MILLIS = 3_000;
 
     private static final int MAX_SLEEP_MILLIS = 50;
@@ -185,7 +186,20 @@ public final class Replica {
     }
 
     /** Takes an item whose signature was checked, and keeps sending it until it is {@linkplain #settle settled}. */
-    public Submission submit(Item item, Manner manner) {
+    public Submission submit(IncomingAction action) {
+        Submission verdict = admission().judge(action);
+        if (verdict == Submission.TAKEN) {
+            outbox.add(action);
+        }
+        return verdict;
+    }
+
+    /** What {@link #submit} goes by. */
+    public AdmissionPolicy admission() {
+        return outbox.admission().unless(ability());
+    }
+
+    private Submission ability() {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
@@ -196,8 +210,7 @@ public final class Replica {
         if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
             return Submission.STALLED;
         }
-        boolean keepsUp = chain.unappliedMillis() <= MAX_BACKLOG_MILLIS && chain.backlogMillis() <= MAX_LAG_MILLIS;
-        return keepsUp && outbox.add(item, manner, chain.unappliedMillis()) ? Submission.TAKEN : Submission.OVERLOADED;
+        return Submission.TAKEN;
     }
 
     /** The item has its receipt, or can never have one. */

@@ -5,11 +5,11 @@ import static coop.tidewater.node.api.ScriptedNode.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.ActionClosedException;
-import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -20,14 +20,10 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,11 +188,10 @@ class DeskTest {
     }
 
     @Test
-    void aTreasuryHasAWholePayRunInFlightButCannotCrowdOthersOut() throws Exception {
+    void aTreasuryHasAWholePayRunInFlight() throws Exception {
         var run = Stream.generate(() -> client.submit(node.payment(0)))
-                .limit(Limits.MAX_PENDING_PER_ACCOUNT)
+                .limit(25_000)
                 .toList();
-        assertThat(failureOf(client.submit(node.payment(0))).code()).isEqualTo(Code.TOO_MANY);
 
         var other = connect().submit(node.payment(2));
         node.orderSubmitted(run.size() + 1);
@@ -206,36 +201,16 @@ class DeskTest {
     }
 
     @Test
-    void callingEveryActionARepeatDoesNotHideABulkSender() throws Exception {
-        var manners = new ArrayList<Manner>();
-        while (manners.size() <= Limits.MODEST_PER_ACCOUNT) {
-            var _ = client.repeat(node.payment(0));
-            manners.add(node.manners.get(node.submitted.take()));
-        }
-        assertThat(manners.removeLast()).isEqualTo(new Manner(true, true));
-        assertThat(manners).containsOnly(Manner.REPEAT);
+    void whoeverIsOverItsShareIsRefusedBeforeItsSignatureIsChecked() throws Exception {
+        node.admission = new AdmissionPolicy(Submission.TAKEN, Map.of(), Map.of(0L, AdmissionPolicy.Pressure.FULL));
+        Action unsigned = Action.create(
+                node.network, 0, KEY.publicKey(), 0, 0, new Operation.Transfer(1, 1), _ -> KEY.sign(new byte[1]));
 
-        node.full = true;
-        assertThat(failureOf(client.repeat(node.payment(0))).problem()).isEqualTo(Desk.SLOW_DOWN);
-    }
+        assertThat(failureOf(client.submit(unsigned)).code()).isEqualTo(Code.TOO_MANY);
 
-    @Test
-    void aFloodOfLargeActionsLeavesRoomForAModestClient() throws Exception {
-        var post = new Operation.Publish(ScriptedNode.SQUARE, new byte[Post.MAX_BODY_BYTES]);
-        var refused = new CompletableFuture<Code>();
-        while (!refused.isDone()) {
-            client.submit(node.sign(0, post)).whenComplete((_, failure) -> {
-                if (failure instanceof LedgerException e) {
-                    refused.complete(e.code());
-                }
-            });
-            while (!refused.isDone() && node.submitted.poll(10, TimeUnit.MILLISECONDS) == null) {}
-        }
-        assertThat(refused.join()).isEqualTo(Code.OVERLOADED);
-
-        var modest = connect().submit(node.payment(2));
+        var other = client.submit(node.payment(2));
         node.orderSubmitted(1);
-        assertThat(modest.join().position()).isEqualTo(1);
+        assertThat(other.join().position()).isEqualTo(1);
     }
 
     @Test

@@ -14,7 +14,9 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Manner;
+import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -49,11 +51,10 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** A real ledger behind a real API, in which the test does the ordering and holds all four seats' keys. */
@@ -68,7 +69,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     final ApiServer api;
     final BlockingQueue<Item> submitted = new LinkedBlockingQueue<>();
     final BlockingQueue<Item> settled = new LinkedBlockingQueue<>();
-    final Map<Item, Manner> manners = new ConcurrentHashMap<>();
+    volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
     volatile boolean full;
     long timeMillis = 1000;
@@ -170,12 +171,16 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     @Override
-    public void submit(List<Item> actions, Manner manner, Consumer<List<Item>> refused) {
+    public AdmissionPolicy admission() {
+        return admission;
+    }
+
+    @Override
+    public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {
         if (full) {
-            refused.accept(actions);
+            actions.forEach(action -> refused.accept(action, Submission.OVERLOADED));
         } else {
-            actions.forEach(action -> manners.put(action, manner));
-            submitted.addAll(actions);
+            actions.forEach(action -> submitted.add(action.item()));
         }
     }
 

@@ -5,6 +5,9 @@ public enum Submission {
     TAKEN,
     /** Too much is waiting already. */
     OVERLOADED,
+
+    /** Its account has more waiting than its share, and should send fewer. */
+    OVER_SHARE,
     /** No supermajority is in reach, so nothing is being ordered. */
     STALLED,
     /** This node is too far behind to tell the outcome soon. */

@@ -26,7 +26,7 @@ public final class Tally {
         ITEMS_CHECKED_LATE,
         ITEMS_TRUSTED,
         ITEMS_SIGHTED,
-        ITEMS_BRAKED,
+
         ITEMS_MERGED,
         ITEMS_CARRIED,
         ITEMS_HANDED_ON,

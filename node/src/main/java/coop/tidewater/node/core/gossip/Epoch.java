@@ -269,7 +269,13 @@ public final class Epoch implements Intake.Listener {
         long round = Math.max(graph.highestRound(), chain.certifiedRound());
         next = Math.min(
                 next,
-                outbox.tick(new Outbox.View(roster, round, chain.certifiedRound(), isAuthoring(), this::isLively)));
+                outbox.tick(new Outbox.View(
+                        roster,
+                        round,
+                        chain.certifiedRound(),
+                        chain.unappliedMillis(),
+                        isAuthoring(),
+                        this::isLively)));
         return Math.min(next, Math.min(intake.tick(catchUp.isNear()), gossip.tick()));
     }
 

@@ -1,11 +1,9 @@
 package coop.tidewater.node.core.outbox;
 
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Tally.Mark;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.shared.Context;
 import coop.tidewater.node.core.shared.Peer;
-import coop.tidewater.node.core.shared.Rate;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
@@ -24,20 +22,8 @@ import java.util.function.Predicate;
  * item is sent again until it is settled. Sending twice is harmless, because the ledger applies an action only once.
  */
 public final class Outbox {
-    /**
-     * The outbox holds this, and what it has lately been settling in {@link #MAX_HOLD_SECONDS}. More would only wait, and
-     * its clients would meanwhile send copies to every other node.
-     */
-    private static final long BASE_UNSETTLED_BYTES = 1 << 20;
-
-    private static final int MAX_HOLD_SECONDS = 3;
-
-    /** Clients are refused once an item has queued this long: it is then quicker for them to go elsewhere. */
-    private static final int MAX_QUEUE_MILLIS = 1_000;
-
-    private static final int SETTLED_MEMORY_MILLIS = 2_000;
     private static final int HAND_ON_MILLIS = 2;
-    private static final int REVIEW_MILLIS = 50;
+    static final int REVIEW_MILLIS = 50;
     private static final int FULL_MILLIS = 500;
 
     /** When rounds stall every carrier is full, so a declined parcel counts this many times more against the link. */
@@ -53,33 +39,43 @@ public final class Outbox {
      * Where the graph stands.
      *
      * @param isAuthoring whether own events are going out, and so whether this node would see a carrier's
+     * @param unappliedMillis how long ordered work has been waiting for the ledger
      * @param isLively tells the peers whose events are keeping up
      */
-    public record View(Roster roster, long round, long certifiedRound, boolean isAuthoring, Predicate<Peer> isLively) {}
+    public record View(
+            Roster roster,
+            long round,
+            long certifiedRound,
+            long unappliedMillis,
+            boolean isAuthoring,
+            Predicate<Peer> isLively) {}
 
     private final Context context;
     private final Map<Item, Outgoing> unsettled = new HashMap<>();
+    private final Backlog backlog;
+
+    /** Let out of the backlog, for the next own event or parcel. */
     private final ArrayDeque<Outgoing> queue = new ArrayDeque<>();
 
     /** On their way to a {@link Rendezvous}. */
     private final ArrayDeque<Outgoing> repeats = new ArrayDeque<>();
 
     private final Sightings sightings = new Sightings();
-    private final Rate settledBytes = new Rate(SETTLED_MEMORY_MILLIS);
+
     private final Dispatches dispatches;
     private final Cargo cargo;
     private final Uplink uplink;
-    private final Brake brake;
 
     private long unsettledBytes;
     private long queuedBytes;
+    private long repeatBytes;
     private long handOnMillis;
     private long reviewMillis;
 
     public Outbox(Context context) {
         this.context = context;
         this.dispatches = new Dispatches(context, sightings, this::sendAgain);
-        this.brake = new Brake(context);
+        this.backlog = new Backlog(context.settings().mempoolBytes());
         this.uplink = new Uplink(context);
         this.cargo = new Cargo(context, uplink, sightings);
     }
@@ -97,38 +93,36 @@ public final class Outbox {
     }
 
     public boolean hasPayload() {
-        return !queue.isEmpty() || !cargo.isEmpty();
+        return !backlog.isEmpty() || !queue.isEmpty() || !cargo.isEmpty();
     }
 
-    /** @param unappliedMillis how long ordered work has been waiting for the ledger */
-    public boolean add(Item item, Manner manner, long unappliedMillis) {
-        if (unsettled.containsKey(item)) {
-            return true;
-        }
-        long now = context.nowMillis();
-        long queuedMillis = Math.max(waitedMillis(queue), manner.isRepeat() ? waitedMillis(repeats) : 0);
-        if (queuedMillis > MAX_QUEUE_MILLIS
-                || unsettledBytes >= BASE_UNSETTLED_BYTES + MAX_HOLD_SECONDS * settledBytes.perSecond(now)) {
-            return false;
-        }
-        if (manner.isBulk() && brake.refuses(Math.max(queuedMillis, unappliedMillis))) {
-            context.tally().add(Mark.ITEMS_BRAKED);
-            return false;
-        }
-        var outgoing = new Outgoing(item, now, manner.isRepeat() ? MAX_MEETINGS : 0);
-        unsettled.put(item, outgoing);
-        unsettledBytes += item.encodedBytes();
-        lineFor(outgoing).addLast(outgoing);
-        return true;
+    public AdmissionPolicy admission() {
+        return backlog.admission();
     }
 
-    private long waitedMillis(ArrayDeque<Outgoing> line) {
-        return line.isEmpty() ? 0 : context.nowMillis() - line.getFirst().queuedMillis;
+    /** For an action that the {@link #admission} lets in. */
+    public void add(IncomingAction action) {
+        unsettled.computeIfAbsent(action.item(), item -> {
+            unsettledBytes += item.encodedBytes();
+            return backlog.add(action, context.nowMillis());
+        });
+    }
+
+    /** Lets out only what can leave soon, since from here on nobody can be overtaken. */
+    private void release() {
+        while (backlog.hasDue(context.nowMillis()) && queuedBytes + repeatBytes < uplink.readyBytes()) {
+            Outgoing next = backlog.remove(sightings);
+            next.meetingsLeft = next.action.isRepeat() ? MAX_MEETINGS : 0;
+            if (!next.isSettled) {
+                lineFor(next).addLast(next);
+            }
+        }
     }
 
     /** The caller puts the item in it. */
     private ArrayDeque<Outgoing> lineFor(Outgoing outgoing) {
         if (outgoing.meetingsLeft > 0) {
+            repeatBytes += outgoing.item.encodedBytes();
             return repeats;
         }
         queuedBytes += outgoing.item.encodedBytes();
@@ -144,13 +138,14 @@ public final class Outbox {
         if (outgoing != null) {
             outgoing.isSettled = true;
             uplink.answeredClient();
-            settledBytes.add(context.nowMillis(), item.encodedBytes());
+            backlog.settled(outgoing.action, context.nowMillis());
             unsettledBytes -= item.encodedBytes();
         }
     }
 
     /** The payload of the next own event: what was promised to peers, then what clients brought. */
     public Payload take(int maxBytes, long round) {
+        release();
         long roomBytes = uplink.roomBytes();
         var items = new ArrayList<Item>();
         long bytes = cargo.unload(items, roomBytes, maxBytes);
@@ -188,7 +183,7 @@ public final class Outbox {
     public void admitted(Peer creator, Event event) {
         creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
         uplink.sawPayload(event.payload().sizeBytes());
-        brake.sawItems(event.payload().count());
+
         if (creator.id != context.self()) {
             sightings.note(event.payload());
         }
@@ -218,7 +213,7 @@ public final class Outbox {
             return;
         }
         context.tally().add(Mark.ITEMS_SENT_AGAIN);
-        outgoing.queuedMillis = context.nowMillis();
+
         outgoing.meetingsLeft = 0;
         // A node that is only following blocks sees no events, but its carriers do.
         outgoing.insists = sightings.contain(outgoing.item) || outgoing.attempts > 1;
@@ -230,18 +225,23 @@ public final class Outbox {
         if (now >= reviewMillis) {
             reviewMillis = now + REVIEW_MILLIS;
             dispatches.review(view);
+            backlog.review(now, view.unappliedMillis());
         }
+        release();
         while (!repeats.isEmpty() && uplink.hasRoomForParcel()) {
+            repeatBytes -= repeats.getFirst().item.encodedBytes();
             sendToMeet(repeats.removeFirst(), view);
+            release();
         }
         long keptBytes = view.isAuthoring() ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
         if (queue.isEmpty() || queuedBytes <= keptBytes) {
-            return Long.MAX_VALUE;
+            return backlog.isEmpty() ? Long.MAX_VALUE : now + HAND_ON_MILLIS;
         }
         if (now >= handOnMillis) {
             handOnMillis = now + HAND_ON_MILLIS;
             while (!queue.isEmpty() && queuedBytes > keptBytes && uplink.hasRoomForParcel() && handOn(view)) {
                 // Parcels are small, so that no carrier's event is held up by one.
+                release();
             }
         }
         return handOnMillis;

@@ -4,8 +4,13 @@ import coop.tidewater.protocol.event.Item;
 
 /** A client's item, from when the {@link Outbox} takes it until it is settled. */
 final class Outgoing {
+    final IncomingAction action;
     final Item item;
-    long queuedMillis;
+
+    /** Its account had much waiting already. */
+    final boolean isBulk;
+
+    final long queuedMillis;
 
     /** The times that it has left and come to nothing. A parcel that was declined does not count. */
     int attempts;
@@ -18,9 +23,10 @@ final class Outgoing {
 
     boolean isSettled;
 
-    Outgoing(Item item, long queuedMillis, int meetingsLeft) {
-        this.item = item;
+    Outgoing(IncomingAction action, boolean isBulk, long queuedMillis) {
+        this.action = action;
+        this.item = action.item();
+        this.isBulk = isBulk;
         this.queuedMillis = queuedMillis;
-        this.meetingsLeft = meetingsLeft;
     }
 }

@@ -198,6 +198,11 @@ public final class Uplink {
         return health < 0.5 ? 0 : bytesPerEvent((comfortableShare() + FULL_SHARE) / 2 * health);
     }
 
+    /** Enough to fill the next event and a parcel. */
+    long readyBytes() {
+        return 1 + bytesPerEvent(2 * FULL_SHARE);
+    }
+
     long parcelBytes() {
         return Math.clamp(bytesPerEvent(COMFORTABLE_SHARE) / PARCELS_PER_EVENT, 1, MAX_PARCEL_BYTES);
     }

@@ -3,8 +3,9 @@ package coop.tidewater.node.core.outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Manner;
 import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.node.core.edge.ReplayLimit;
+import coop.tidewater.node.core.edge.Settings;
 import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.shared.Context;
@@ -17,11 +18,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxTest {
-    private static final int LONG_BACKLOG_MILLIS = 800;
 
     private static final Clock STILL = new Clock() {
         @Override
@@ -34,16 +32,6 @@ class OutboxTest {
             return 0;
         }
     };
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void onlyBulkIsBrakedAndOnlyWhenWorkWaitsWhetherOrNotItIsCalledARepeat(boolean isRepeat) {
-        assertThat(refusedOfAThousand(new Manner(isRepeat, true), LONG_BACKLOG_MILLIS))
-                .isPositive();
-        assertThat(refusedOfAThousand(new Manner(isRepeat, true), 0)).isZero();
-        assertThat(refusedOfAThousand(new Manner(isRepeat, false), LONG_BACKLOG_MILLIS))
-                .isZero();
-    }
 
     @Test
     void aCopyThatWasBeingCheckedWhileTheFirstLeftIsCarriedOnlyIfItsSenderInsists() {
@@ -67,21 +55,24 @@ class OutboxTest {
         assertThat(uplink.spareBytesPerSecond()).isStrictlyBetween(idle / 2, idle);
     }
 
-    private static long refusedOfAThousand(Manner manner, long unappliedMillis) {
-        Outbox outbox = newOutbox();
-        return IntStream.range(0, 1_000)
-                .filter(number -> !outbox.add(item(number), manner, unappliedMillis))
-                .count();
-    }
-
     private static Item item(int number) {
         return new Item(ByteBuffer.allocate(100).putInt(96, number).array());
     }
 
     private static Outbox newOutbox() {
         var random = new SplittableRandom(1);
-        var outbox = new Outbox(
-                new Context(Hash.ZERO, 0, null, null, STILL, null, null, new Tempo(), null, random, new Tally()));
+        var outbox = new Outbox(new Context(
+                Hash.ZERO,
+                0,
+                Settings.standard(0, 1, true, ReplayLimit.STANDARD),
+                null,
+                STILL,
+                null,
+                null,
+                new Tempo(),
+                null,
+                random,
+                new Tally()));
         outbox.uplink().keep(Pace.standard(4), 4);
         return outbox;
     }
