@@ -91,7 +91,10 @@ final class Applier {
     }
 
     private void report(Applied applied) {
-        loop.post(replica -> replica.applied(applied.header(), applied.nextRoster()));
+        loop.post(replica -> {
+            loop.stages().applied(applied.header());
+            replica.applied(applied.header(), applied.nextRoster());
+        });
     }
 
     /** After a loss of power the graph starts again from the durable block, so the log keeps all above that floor. */

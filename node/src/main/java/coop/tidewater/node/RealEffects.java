@@ -80,6 +80,7 @@ record RealEffects(
 
     @Override
     public void apply(Roster roster, OrderedRound round) {
+        loop.stages().decided(roster.epoch(), round);
         applier.apply(roster, round);
     }
 
@@ -90,6 +91,7 @@ record RealEffects(
 
     @Override
     public void certify(CertifiedHeader certified) {
+        loop.stages().certified(certified.header());
         applier.certify(certified);
     }
 

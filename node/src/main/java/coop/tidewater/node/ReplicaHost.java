@@ -42,7 +42,9 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
         loop.post(replica -> {
             for (IncomingAction action : actions) {
                 Submission verdict = replica.submit(action);
-                if (verdict != Submission.TAKEN) {
+                if (verdict == Submission.TAKEN) {
+                    loop.stages().taken(action.item());
+                } else {
                     refused.accept(action, verdict);
                 }
             }
@@ -58,6 +60,9 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
 
     @Override
     public void settle(List<Item> actions) {
-        loop.post(replica -> actions.forEach(replica::settle));
+        loop.post(replica -> actions.forEach(action -> {
+            loop.stages().settled(action).ifPresent(loop.stageMetrics()::observe);
+            replica.settle(action);
+        }));
     }
 }

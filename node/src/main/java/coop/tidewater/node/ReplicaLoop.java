@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Progress;
@@ -30,6 +31,8 @@ final class ReplicaLoop implements Mesh.Listener {
     private final Clock clock;
     private final SteppedClock replicaClock;
     private final Tap tap;
+    private final StageTimer stages;
+    private final StageMetrics stageMetrics = new StageMetrics();
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
@@ -42,6 +45,7 @@ final class ReplicaLoop implements Mesh.Listener {
         this.threads = threads;
         this.clock = clock;
         this.replicaClock = new SteppedClock(clock);
+        this.stages = new StageTimer(replicaClock);
     }
 
     /** The clock to make the replica with, just before the loop is started. */
@@ -68,6 +72,15 @@ final class ReplicaLoop implements Mesh.Listener {
     /** As of a moment ago. */
     AdmissionPolicy admission() {
         return admission;
+    }
+
+    /** For the loop's own thread only. */
+    StageTimer stages() {
+        return stages;
+    }
+
+    StageMetrics stageMetrics() {
+        return stageMetrics;
     }
 
     int backlog() {

@@ -35,7 +35,10 @@ final class Chronicle {
             long round,
             long eventsCreated,
             long actionBytes,
+            List<Double> busyMicros,
+            List<Integer> timedWaits,
             List<Long> bytesOut,
+            List<Long> bytesToClients,
             List<Long> bytesIn,
             List<Map<String, Long>> messageBytesIn) {
         static Meters of(World world) {
@@ -46,7 +49,10 @@ final class Chronicle {
                             .mapToLong(machine -> machine.counts().of(Tally.Mark.EVENTS_CREATED))
                             .sum(),
                     world.crowds().stream().mapToLong(Crowd::actionBytes).sum(),
-                    ports.stream().map(port -> port.uplink().bytes()).toList(),
+                    world.machines().stream().map(Machine::busyMicros).toList(),
+                    world.machines().stream().map(machine -> machine.timedWaits().size()).toList(),
+                    ports.stream().map(port -> port.uplink().bytes() - port.bytesToClients()).toList(),
+                    ports.stream().map(Port::bytesToClients).toList(),
                     ports.stream().map(port -> port.downlink().bytes()).toList(),
                     ports.stream().map(Port::messageBytesIn).toList());
         }

@@ -3,44 +3,85 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.core.message.Message;
+import coop.tidewater.protocol.event.Event;
 import java.util.random.RandomGenerator;
 
 /**
- * How long a node's disk and worker threads take. The replica's own thread takes no time.
+ * How long a node's work takes on the reference processor, in microseconds. Each figure is a real thread's processor
+ * time over the number of things that it did; docs/SIMULATOR.md says how to measure them again.
  *
  * @param syncMicros the mean; each sync takes from half of this to one and a half times
  * @param applyMicrosPerItem on the one thread that applies blocks
  */
-record Costs(long syncMicros, double applyMicrosPerItem) {
-    static final Costs TARGET = new Costs(Micros.ofMillis(3), 6);
+record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
+    static final Costs TARGET = new Costs(Micros.ofMillis(3), 6, Noise.TARGET);
+
+    /** The links' thread, for a message in or out. */
+    static final double MESSAGE = 14;
+
+    /** The links' thread too. */
+    static final double EVENT_SIGNATURE = 45;
+
+    /** The replica's thread, for each turn. */
+    static final double TICK = 40;
+
+    /** The replica's thread, to take a client's action and later to settle it. */
+    static final double SUBMISSION = 4;
+
+    /** The API's thread, for a request and its answer. */
+    static final double REQUEST = 20;
+
+    static final double ACTION_SIGNATURE = 48;
+
+    /** To decode and hash an action, whether its signature is checked or not. */
+    static final double ACTION_PARSING = 1.5;
+
+    static final double LOG_APPEND = 16;
+
+    /** The ledger's disk, for each action. */
+    static final double STORING = 5;
+
+    /** The optimising compiler, after a restart under load. */
+    static final double COMPILING = 8e6;
+
+    private static final double GRAPH_PER_PARENT = 0.44;
+    private static final double GRAPH_PER_ITEM = 1;
 
     /** The block's header and roots, and the node's own BLS share. */
-    private static final long BLOCK_MICROS = 700;
+    private static final double BLOCK = 700;
 
-    private static final long BLS_CHECK_MICROS = 1_100;
-    private static final long BLS_ADD_MICROS = 21;
-    private static final long SIGNATURE_CHECK_MICROS = 50;
+    private static final double BLS_CHECK = 1_100;
+    private static final double BLS_ADDITION = 21;
+
+    Costs(long syncMicros, double applyMicrosPerItem) {
+        this(syncMicros, applyMicrosPerItem, Noise.NONE);
+    }
+
+    Costs with(Noise other) {
+        return new Costs(syncMicros, applyMicrosPerItem, other);
+    }
+
+    /** The replica's thread, to complete an event, add it to the graph, and count the vouches for it. */
+    static double admitting(Event event) {
+        return event.parents().size() * GRAPH_PER_PARENT + event.payload().count() * GRAPH_PER_ITEM;
+    }
+
+    static double certifying(int shares) {
+        return BLS_CHECK + shares * BLS_ADDITION;
+    }
 
     long syncMicros(RandomGenerator random) {
-        return syncMicros / 2 + random.nextLong(syncMicros + 1);
+        return Noise.around(syncMicros, random);
     }
 
-    long applyMicros(long items) {
-        return BLOCK_MICROS + Math.round(items * applyMicrosPerItem);
-    }
-
-    long certifyMicros(int shares) {
-        return BLS_CHECK_MICROS + shares * BLS_ADD_MICROS;
+    double applying(long items) {
+        return BLOCK + items * applyMicrosPerItem;
     }
 
     /** A manifest stands for comparing the disk with it, and for loading the state at the end. */
-    long keepMicros(Message.Piece piece) {
+    double keeping(Message.Piece piece) {
         double items =
                 piece.id().kind() == PieceId.Kind.MANIFEST ? piece.sizeBytes() * 14.0 : piece.sizeBytes() / 300.0;
-        return Math.round(items * applyMicrosPerItem);
-    }
-
-    long screenMicros(int items) {
-        return items * SIGNATURE_CHECK_MICROS;
+        return items * applyMicrosPerItem;
     }
 }

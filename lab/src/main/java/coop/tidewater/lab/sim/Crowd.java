@@ -77,6 +77,11 @@ final class Crowd {
                 sign(intent.signer(), nextNumber(intent.signer()), operationOf(intent)),
                 phase,
                 node);
+        for (double left = draws.traffic().readsPerAction(); random.nextDouble() < left; left--) {
+            int reader = draws.action(random).signer();
+            var client = new Desk.Client(agenda, plan.population().homeOf(reader));
+            ask(client, draws.entryNode(reader, random), desk -> desk.read(client, reader, _ -> {}));
+        }
         Traffic.Hostile hostile = draws.traffic().hostile();
         if (random.nextDouble() < hostile.resubmit()) {
             agenda.at(agenda.nowMicros() + random.nextLong(MAX_RESUBMIT_MICROS), () -> send(errand, anyNode()));
@@ -182,7 +187,7 @@ final class Crowd {
         while (asked.cardinality() < Math.min(fanout, plan.nodes())) {
             asked.set(anyNode());
         }
-        asked.stream().forEach(node -> ask(errand, node, desk -> desk.submit(errand, true)));
+        asked.stream().forEach(node -> submit(errand, node, true));
     }
 
     private int anyNode() {
@@ -190,16 +195,27 @@ final class Crowd {
     }
 
     private void send(Errand errand, int node) {
-        ask(errand, node, desk -> desk.submit(errand, false));
+        submit(errand, node, false);
     }
 
-    private void ask(Errand errand, int node, Consumer<Desk> request) {
+    private void submit(Errand errand, int node, boolean isRepeat) {
+        var client = new Desk.Client(agenda, errand.homeNode);
+        ask(client, node, desk -> desk.submit(client, errand.action, isRepeat, fate -> answered(errand, fate)));
+    }
+
+    private void confirm(Errand errand) {
+        var client = new Desk.Client(agenda, errand.homeNode);
+        ask(client, anyNode(), desk -> desk.read(client, errand.action.signer(),
+                answer -> answer.ifPresent(proof -> world.referee().confirmed(errand, proof))));
+    }
+
+    private void ask(Desk.Client client, int node, Consumer<Desk> request) {
         Machine machine = world.machines().get(node);
-        long tripMicros = plan.topology().oneWayMicros(errand.homeNode, node);
+        long tripMicros = plan.topology().oneWayMicros(client.homeNode(), node);
         agenda.post(machine.agenda(), agenda.nowMicros() + tripMicros, Task.of(() -> machine.serve(request)));
     }
 
-    void answered(Errand errand, Fate fate) {
+    private void answered(Errand errand, Fate fate) {
         if (fate instanceof Fate.Receipted(long position)) {
             noteReceipt(errand, position);
             finish(errand, agenda.nowMicros() - errand.dueMicros);
@@ -213,9 +229,8 @@ final class Crowd {
         if (errand.position == 0) {
             errand.position = position;
             receipted.add(errand);
-            if (plan.isRealistic()
-                    && random.nextDouble() < world.draws(errand.phase).traffic().confirm()) {
-                ask(errand, anyNode(), desk -> desk.confirm(errand));
+            if (random.nextDouble() < world.draws(errand.phase).traffic().confirm()) {
+                confirm(errand);
             }
         } else if (errand.position != position) {
             world.referee()

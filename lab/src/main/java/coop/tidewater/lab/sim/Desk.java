@@ -1,76 +1,163 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.sim.store.Fate;
-import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.lab.workload.Population;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Submission;
 import coop.tidewater.node.core.outbox.IncomingAction;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.lab.sim.store.Fate;
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.node.core.Replica;
+import coop.tidewater.node.core.edge.StageTimer;
+import coop.tidewater.node.core.edge.Submission;
 import coop.tidewater.protocol.action.Action;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
-/** Where a node's clients wait. It does for the replica what the HTTP API does. */
+/** Where a node's clients wait. It does for the replica what the HTTP API does, with the same bytes and processor time. */
 final class Desk {
+    /** Whoever asks. Answers run on its agenda, and it is at the site of its home node. */
+    record Client(Agenda agenda, int homeNode) {}
+
+    private record Waiter(Client client, Action action, Consumer<Fate> answer) {}
+
+    /** Each without the certified header, which a shared connection carries once for each block. */
+    private static final int RECEIPT_BYTES = 500;
+
+    private static final int READ_ANSWER_BYTES = 1_080;
+    private static final int REFUSAL_BYTES = 100;
+    private static final int READ_BYTES = 20;
+
+    /** The API's threads know of the replica only what it has published, and it does so this often. */
+    private static final long LOOK_MICROS = Micros.ofMillis(20);
+
     private final World world;
     private final Machine machine;
+    private final ThreadPool apiThread;
+    private final ThreadPool intakeThreads;
+    private final EventLoop replicaThread;
     private final Replica replica;
-    private final Set<Errand> waiting = new LinkedHashSet<>();
+    private final StageTimer stages;
+    private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
+    private AdmissionPolicy admission = AdmissionPolicy.OPEN;
+    private boolean isServing;
+    private long lookMicros;
 
-    Desk(World world, Machine machine, Replica replica) {
+    Desk(World world, Machine machine, Processor processor, EventLoop replicaThread, Replica replica, StageTimer stages) {
         this.world = world;
         this.machine = machine;
+        this.apiThread = new ThreadPool(processor, 1, false);
+        this.intakeThreads = new ThreadPool(processor, Processor.CORES / 2, false);
+        this.replicaThread = replicaThread;
         this.replica = replica;
+        this.stages = stages;
     }
 
-    /** A refusal is not sent back, since it would not shorten the client's wait. */
-    void submit(Errand errand, boolean isRepeat) {
-        if (!answers(errand) && replica.submit(incoming(errand.action, isRepeat)) == Submission.TAKEN) {
-            waiting.add(errand);
-        }
+    /** A refusal comes back as {@link Fate.Open}. */
+    void submit(Client client, Action action, boolean isRepeat, Consumer<Fate> answer) {
+        var waiter = new Waiter(client, action, answer);
+        receive(action.bytes().length, () -> {
+            if (answers(waiter) || joins(waiter)) {
+                return;
+            }
+            IncomingAction incoming = incoming(action, isRepeat);
+            if (admission.judge(incoming) == Submission.TAKEN) {
+                intakeThreads.run(0, Costs.ACTION_SIGNATURE, () -> replicaThread.post(() -> offer(waiter, incoming)));
+            } else {
+                refuse(waiter);
+            }
+        });
     }
 
     /** Operators, who are not of the population, count with the first co-op. */
     private IncomingAction incoming(Action action, boolean isRepeat) {
         Population population = world.plan().population();
         int coop = action.signer() < population.people() ? population.coopOf((int) action.signer()) : 0;
-        return new IncomingAction(action.toItem(), action.signer(), coop, population.membersOf(coop).length, isRepeat);
+        return new IncomingAction(action.toItem(), action.signer(), coop, population.sizeOf(coop), isRepeat);
+    }
+
+    private boolean joins(Waiter waiter) {
+        List<Waiter> earlier = waiting.get(waiter.action.id());
+        return earlier != null && earlier.add(waiter);
+    }
+
+    private void offer(Waiter waiter, IncomingAction incoming) {
+        if (answers(waiter) || joins(waiter)) {
+            return;
+        }
+        replicaThread.charge(Costs.SUBMISSION);
+        if (CheapNotary.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
+            stages.taken(incoming.item());
+            waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
+        } else {
+            refuse(waiter);
+        }
+    }
+
+    private void refuse(Waiter waiter) {
+        reply(waiter.client, REFUSAL_BYTES, () -> waiter.answer.accept(new Fate.Open()));
     }
 
     /** A block has been certified. */
     void review() {
-        waiting.removeIf(errand -> {
-            boolean isAnswered = answers(errand);
-            if (isAnswered) {
-                replica.settle(errand.item);
-            }
-            return isAnswered;
-        });
+        var settled = new ArrayList<Item>();
+        waiting.values().removeIf(waiters -> waiters.stream().allMatch(this::answers)
+                && settled.add(waiters.getFirst().action.toItem()));
+        replicaThread.post(() -> settled.forEach(item -> {
+            stages.settled(item).ifPresent(machine.timedWaits()::add);
+            replica.settle(item);
+        }));
     }
 
-    private boolean answers(Errand errand) {
-        Fate fate = machine.books().fate(errand.action);
+    private boolean answers(Waiter waiter) {
+        Fate fate = machine.books().fate(waiter.action);
         if (fate instanceof Fate.Open) {
             return false;
         }
-        reply(errand, () -> errand.crowd.answered(errand, fate));
+        reply(waiter.client, RECEIPT_BYTES, () -> waiter.answer.accept(fate));
         return true;
     }
 
-    /** Reads the account that a receipted action has changed. */
-    void confirm(Errand errand) {
-        if (replica.progress().isCurrent()) {
-            machine.books()
-                    .read(errand.action.signer())
-                    .ifPresent(answer -> reply(errand, () -> world.referee().confirmed(errand, answer)));
+    /** The answer is empty if the node is not serving, or if its ledger is a stand-in. */
+    void read(Client client, long account, Consumer<Optional<Answer>> answer) {
+        receive(READ_BYTES, () -> {
+                        Optional<Answer> proof = isServing ? machine.books().read(account) : Optional.empty();
+            reply(client, isServing ? READ_ANSWER_BYTES : REFUSAL_BYTES, () -> answer.accept(proof));
+        });
+    }
+
+    private void receive(int sizeBytes, Runnable handling) {
+        machine.port().fromClient(sizeBytes, () -> apiThread.run(0, Costs.REQUEST, () -> {
+            lookAtReplica();
+            handling.run();
+        }));
+    }
+
+    private void lookAtReplica() {
+        if (machine.agenda().nowMicros() >= lookMicros) {
+            lookMicros = machine.agenda().nowMicros() + LOOK_MICROS;
+            admission = replica.admission();
+            isServing = replica.progress().isCurrent();
         }
     }
 
-    private void reply(Errand errand, Runnable arrival) {
-        if (!machine.middleman().answersClients()) {
-            return;
+    private void reply(Client client, int sizeBytes, Runnable arrival) {
+        if (machine.middleman().answersClients()) {
+            machine.port()
+                    .toClient(
+                            sizeBytes,
+                            world.plan().topology().oneWayMicros(machine.id(), client.homeNode),
+                            micros -> machine.agenda().post(client.agenda, micros, Task.of(arrival)));
         }
-        long tripMicros = world.plan().topology().oneWayMicros(machine.id(), errand.homeNode);
-        machine.agenda().post(errand.crowd.agenda(), machine.agenda().nowMicros() + tripMicros, Task.of(arrival));
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.node.core.edge.StageTimer.Stage;
+import java.util.Comparator;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,11 @@ record Details(World world, Chronicle chronicle, Waits waits) {
         json.set(
                 "node_mbit_out",
                 Json.medianAndMax(healthy.stream().mapToDouble(bytesOut).map(bytes -> bytes * megabitsPerByte)));
+        json.set("node_mbit_out_to_clients", Json.medianAndMax(healthy.stream()
+                .mapToDouble(node -> (after.bytesToClients().get(node) - before.bytesToClients().get(node)) * megabitsPerByte)));
+        json.set("node_cores", Json.medianAndMax(healthy.stream()
+                .mapToDouble(node -> (after.busyMicros().get(node) - before.busyMicros().get(node)) / 1e6 / seconds)));
+        json.set("stages_ms", stages(before, after));
         json.set(
                 "node_mbit_in",
                 Json.medianAndMax(healthy.stream().mapToDouble(bytesIn).map(bytes -> bytes * megabitsPerByte)));
@@ -101,8 +108,30 @@ record Details(World world, Chronicle chronicle, Waits waits) {
                 .set("wait_ms", Json.of(waits.watchedEntry));
     }
 
-    private static long sum(Map<String, Long> bytesByKind) {
-        return bytesByKind.values().stream().mapToLong(Long::longValue).sum();
+    /** The mean of each stage among the waits that nodes timed, and among the slowest fiftieth of those. */
+    private ObjectNode stages(Chronicle.Meters before, Chronicle.Meters after) {
+        List<Map<Stage, Long>> slowestFirst = world.honestMachines().stream()
+                .flatMap(machine -> machine.timedWaits()
+                        .subList(before.timedWaits().get(machine.id()), after.timedWaits().get(machine.id()))
+                        .stream())
+                .sorted(Comparator.comparingLong(wait -> -sum(wait)))
+                .toList();
+        ObjectNode json = Json.object().put("sampled", slowestFirst.size());
+        json.set("mean", means(slowestFirst));
+        json.set("slowest_2_percent", means(slowestFirst.subList(0, Math.ceilDiv(slowestFirst.size(), 50))));
+        return json;
+    }
+
+    private static ObjectNode means(List<Map<Stage, Long>> waits) {
+        ObjectNode json = Json.object();
+        for (Stage stage : Stage.values()) {
+            json.put(stage.label(), Math.round(waits.stream().mapToLong(wait -> wait.getOrDefault(stage, 0L)).average().orElse(0)));
+        }
+        return json;
+    }
+
+    private static long sum(Map<?, Long> parts) {
+        return parts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private double longestQueueMillis(int node) {

@@ -16,10 +16,8 @@ final class Errand {
         MOTION
     }
 
-    final Crowd crowd;
     final Purpose purpose;
     final Action action;
-    final Item item;
     final long dueMicros;
     final int phase;
 
@@ -34,10 +32,8 @@ final class Errand {
     long position;
 
     Errand(Crowd crowd, Purpose purpose, Action action, int phase, int homeNode, int firstNode) {
-        this.crowd = crowd;
         this.purpose = purpose;
         this.action = action;
-        this.item = action.toItem();
         this.dueMicros = crowd.agenda().nowMicros();
         this.phase = phase;
         this.homeNode = homeNode;

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import java.util.Optional;
+import coop.tidewater.lab.sim.store.StandInCourt;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.store.RealBooks;
@@ -25,13 +27,15 @@ import java.util.stream.IntStream;
  * A founded network: its genesis, and a way to give each node its disk.
  *
  * @param emptyBooks lack even the founding state
+ * @param court changes the roster, if the ledgers are stand-ins
  */
 record Foundation(
         Genesis genesis,
         ReplayLimit replayLimit,
         Function<RandomGenerator, Books> books,
         Function<RandomGenerator, Books> emptyBooks,
-        Function<RandomGenerator, Logbook> logbooks) {
+        Function<RandomGenerator, Logbook> logbooks,
+ Optional<StandInCourt> court) {
     /** Few, so that some transfers fail for want of funds, and the order matters. */
     static final long CREDITS_EACH = 3;
 
@@ -59,13 +63,14 @@ record Foundation(
 
     private static Foundation standIn(Roster roster, Genesis.Discipline discipline) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, discipline, Hash.ZERO);
-        var history = new StandInHistory(genesis, CheapNotary.checker(genesis.hash()));
+        var court = new StandInCourt(discipline);
+        var history = new StandInHistory(genesis, court, CheapNotary.checker(genesis.hash()));
         return new Foundation(
                 genesis,
                 ReplayLimit.STANDARD,
                 _ -> history.newBooks(),
                 _ -> history.newBooks(),
-                _ -> new StandInLogbook());
+                _ -> new StandInLogbook(), Optional.of(court));
     }
 
     private static Foundation real(Population population, Roster roster, Genesis.Discipline discipline, Upkeep upkeep) {
@@ -91,7 +96,7 @@ record Foundation(
                     random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary.checker(genesis.hash()), random),
                     random -> new RealBooks(
                             genesis, new MemoryStore(), upkeep, CheapNotary.checker(genesis.hash()), random),
-                    random -> new RealLogbook(genesis.hash(), random));
+                    random -> new RealLogbook(genesis.hash(), random), Optional.empty());
         }
     }
 }

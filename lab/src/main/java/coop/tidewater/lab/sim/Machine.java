@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.node.core.edge.StageTimer;
+import java.util.ArrayList;
+import java.util.Map;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
@@ -30,11 +33,15 @@ final class Machine implements Clock {
     private final Agenda agenda;
     private final SplittableRandom random;
     private final Port port;
+    private final double slowness;
 
     private final Conduct conduct;
     private final Counts pastCounts = new Counts();
 
+    private final List<Map<StageTimer.Stage, Long>> timedWaits = new ArrayList<>();
+
     private @Nullable NodeProcess process;
+    private double pastBusyMicros;
     private Logbook logbook;
     private Books books;
     private @Nullable Backup backup;
@@ -72,6 +79,9 @@ final class Machine implements Clock {
         this.logbook = logbook;
         this.books = books;
         this.conduct = new Conduct(world.referee(), id, world.plan().nodes(), this::forkedUnawares);
+        Noise noise = world.plan().costs().noise();
+        slowness = noise.drawSlowness(random);
+        clockOffsetMillis = noise.drawSkewMillis(random);
     }
 
     void start() {
@@ -81,12 +91,26 @@ final class Machine implements Clock {
         }
     }
 
+    /** As {@link #start}, but after the time that a real process takes to load its state. */
+    void restart() {
+        long delayMicros = Math.round(world.plan().costs().noise().restartMicros() * slowness);
+        if (delayMicros == 0) {
+            start();
+            return;
+        }
+        world.changeAt(agenda.nowMicros() + delayMicros, () -> {
+            start();
+            process().ifPresent(NodeProcess::warmUp);
+        });
+    }
+
     void stop(boolean losesPower) {
         reasonsToBeDown++;
         if (process != null) {
             port.shut(!losesPower);
             process.kill();
             pastCounts.add(process.replica().tally());
+            pastBusyMicros += process.busyMicros();
             process = null;
         }
         if (losesPower) {
@@ -97,8 +121,13 @@ final class Machine implements Clock {
 
     void restartAs(Seat newSeat) {
         stop(false);
-        seat = newSeat;
+        rekey(newSeat);
         start();
+    }
+
+    /** Only while it is down. */
+    void rekey(Seat newSeat) {
+        seat = newSeat;
     }
 
     /** A second machine with this one's keys, a copy of its disk, and the use of its port. */
@@ -256,6 +285,20 @@ final class Machine implements Clock {
             counts.add(process.replica().tally());
         }
         return counts;
+    }
+
+    /** Processor time, over all of the machine's processes so far. */
+    double busyMicros() {
+        return pastBusyMicros + (process == null ? 0 : process.busyMicros());
+    }
+
+    /** The stages of those waits that its processes have timed. */
+    List<Map<StageTimer.Stage, Long>> timedWaits() {
+        return timedWaits;
+    }
+
+    double slowness() {
+        return slowness;
     }
 
     int id() {

@@ -1,5 +1,11 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.node.core.edge.StageTimer;
+import coop.tidewater.node.core.message.Sketch;
+import java.util.ArrayList;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
@@ -26,8 +32,12 @@ import java.util.function.Consumer;
 
 /** One life of a node, from start to kill: the real {@link Replica}, with a schedule in place of sockets and threads. */
 final class NodeProcess implements Effects, Port.Listener {
-    /** Inputs that come this close together are one run, after which the replica ticks. */
-    private static final long RUN_MICROS = 500;
+    /** How the real node's threads take their turns. */
+    private static final long REPLICA_GATHER_MICROS = 1_000;
+
+    private static final int MAX_INPUTS_PER_TICK = 64;
+    private static final long LINKS_GATHER_MICROS_PER_SEAT = 10;
+    private static final long STRAIN_MICROS = Micros.ofMillis(200);
 
     /** To read an answer for a peer from the disk. */
     private static final long READ_MICROS = 1_000;
@@ -36,7 +46,12 @@ final class NodeProcess implements Effects, Port.Listener {
 
     private final World world;
     private final Machine machine;
-    private final Agenda agenda;
+    private final Processor processor;
+    private final EventLoop replicaThread;
+    private final EventLoop linksThread;
+    private final SignatureThreads signatures;
+    private final LedgerThread ledgerThread;
+    private final StageTimer stages;
     private final Costs costs;
     private final Books books;
     private final Scribe scribe;
@@ -47,25 +62,34 @@ final class NodeProcess implements Effects, Port.Listener {
     private final Middleman.Channel toLinks;
     private final Middleman.Channel toReplica;
 
+    /** What the links' thread has read in this turn. */
+    private final List<Runnable> read = new ArrayList<>();
+
     private Roster roster;
-    private boolean isAlive = true;
-    private boolean isTickSet;
-    private long timerMicros = Micros.NEVER;
-    private long applierFreeMicros;
     private long withheldMark;
 
     NodeProcess(World world, Machine machine) {
         this.world = world;
         this.machine = machine;
-        this.agenda = machine.agenda();
         this.costs = world.plan().costs();
         this.books = machine.books();
         this.notary = new WatchedNotary(new CheapNotary(machine.seat()));
         Books.Head head = books.open();
         roster = head.nextRoster();
-        Middleman.Channel sender = machine.port()::send;
+        processor = new Processor(
+                machine.agenda(), machine.slowness(), costs.noise().pauses(roster.size(), machine.random()));
+        replicaThread = new EventLoop(processor, REPLICA_GATHER_MICROS, MAX_INPUTS_PER_TICK, this::tick);
+        linksThread = new EventLoop(
+                processor, LINKS_GATHER_MICROS_PER_SEAT * roster.size(), Integer.MAX_VALUE, this::handOver);
+        signatures = new SignatureThreads(processor);
+        ledgerThread = new LedgerThread(processor, costs, signatures);
+        stages = new StageTimer(machine);
+        Middleman.Channel sender = (peer, message) -> {
+            linksThread.charge(Costs.MESSAGE);
+            machine.port().send(peer, message);
+        };
         toLinks = (peer, message) -> machine.courier().outgoing(peer, message, sender);
-        scribe = new Scribe(machine, costs, this::later, this::synced);
+        scribe = new Scribe(machine, costs, processor, mark -> post(replica -> replica.synced(mark)));
         var start = new Start(
                 world.genesis().hash(),
                 machine.id(),
@@ -78,14 +102,16 @@ final class NodeProcess implements Effects, Port.Listener {
         replica = new Replica(start, world.settings(), notary, machine, this);
         Middleman.Channel receiver = this::hear;
         toReplica = (peer, message) -> machine.middleman().incoming(peer, message, receiver);
-        restorer = new Restorer(books, input -> {
-            input.accept(replica);
-            tickSoon();
-        });
+        restorer = new Restorer(books, this::post);
         restorer.reportShortfall();
-        desk = new Desk(world, machine, replica);
-        later(machine.random().nextLong(TEND_MICROS), this::tendLinks);
-        tickSoon();
+        desk = new Desk(world, machine, processor, replicaThread, replica, stages);
+        processor.later(machine.random().nextLong(TEND_MICROS), this::tendLinks);
+        reportStrain();
+    }
+
+    /** A process that starts under load has its code to compile first. */
+    void warmUp() {
+        new ThreadPool(processor, 1, false).run(0, Costs.COMPILING, () -> {});
     }
 
     Replica replica() {
@@ -96,28 +122,27 @@ final class NodeProcess implements Effects, Port.Listener {
         return roster;
     }
 
+    double busyMicros() {
+        return processor.busyMicros();
+    }
+
     void smuggle(List<Item> items) {
-        later(0, () -> replica.screened(new Message.Parcel(0, List.of(), true), items));
+        post(replica -> replica.screened(new Message.Parcel(0, List.of(), true), items));
     }
 
     void kill() {
-        isAlive = false;
+        processor.kill();
         scribe.interrupt();
     }
 
     void serve(Consumer<Desk> request) {
         if (!machine.middleman().ignoresClients()) {
             request.accept(desk);
-            tickSoon();
         }
     }
 
-    private void later(long delayMicros, Runnable work) {
-        agenda.at(agenda.nowMicros() + delayMicros, () -> {
-            if (isAlive) {
-                work.run();
-            }
-        });
+    private void post(Consumer<Replica> input) {
+        replicaThread.post(() -> input.accept(replica));
     }
 
     private void tendLinks() {
@@ -125,64 +150,62 @@ final class NodeProcess implements Effects, Port.Listener {
         if (withheldMark > 0) {
             sync(withheldMark);
         }
-        later(TEND_MICROS, this::tendLinks);
+        processor.later(TEND_MICROS, this::tendLinks);
     }
 
-    private void tickSoon() {
-        if (!isTickSet) {
-            isTickSet = true;
-            later(RUN_MICROS, () -> {
-                isTickSet = false;
-                tick();
-            });
-        }
+    /** Tells the replica how busy its own thread or all the cores have been, as a real node does. */
+    private void reportStrain() {
+        long sinceMicros = processor.nowMicros();
+        long threadMicros = replicaThread.busyMicros();
+        double coreMicros = processor.busyMicros();
+        replicaThread.post(() -> processor.later(STRAIN_MICROS, () -> {
+            long elapsedMicros = processor.nowMicros() - sinceMicros;
+            double busyMicros = Math.max(
+                    (double) (replicaThread.busyMicros() - threadMicros),
+                    (processor.busyMicros() - coreMicros) / Processor.CORES);
+            post(replica -> replica.wasBusy(Math.min(1, busyMicros / elapsedMicros), elapsedMicros / Micros.PER_MILLI));
+            reportStrain();
+        }));
     }
 
     private void tick() {
-        long dueMicros = Math.max(replica.tick(), machine.nowMillis() + 1) * Micros.PER_MILLI;
-        if (dueMicros < timerMicros) {
-            timerMicros = dueMicros;
-            later(dueMicros - agenda.nowMicros(), () -> {
-                if (timerMicros == dueMicros) {
-                    timerMicros = Micros.NEVER;
-                    tick();
-                }
-            });
-        }
-    }
-
-    /** Queues work for the one thread that writes the ledger. */
-    private void onApplier(long micros, Runnable work) {
-        applierFreeMicros = Math.max(applierFreeMicros, agenda.nowMicros()) + micros;
-        later(applierFreeMicros - agenda.nowMicros(), work);
+        replicaThread.charge(Costs.TICK);
+        replicaThread.wakeAt(Math.max(replica.tick(), machine.nowMillis() + 1) * Micros.PER_MILLI);
     }
 
     @Override
     public void connected(int peer) {
-        replica.connected(peer, world.machines().get(peer).seat().nodeKey());
-        tickSoon();
+        var key = world.machines().get(peer).seat().nodeKey();
+        fromLinks(0, () -> replica.connected(peer, key));
     }
 
     @Override
     public void disconnected(int peer) {
-        replica.disconnected(peer);
-        tickSoon();
+        fromLinks(0, () -> replica.disconnected(peer));
     }
 
     @Override
     public void received(int peer, Message message) {
-        machine.courier().incoming(peer, message, toReplica);
-        tickSoon();
+        fromLinks(
+                Costs.MESSAGE + (message instanceof Sketch ? Costs.EVENT_SIGNATURE : 0),
+                () -> machine.courier().incoming(peer, message, toReplica));
+    }
+
+    private void fromLinks(double workMicros, Runnable input) {
+        linksThread.post(() -> {
+            linksThread.charge(workMicros);
+            read.add(input);
+        });
+    }
+
+    private void handOver() {
+        read.forEach(replicaThread::post);
+        read.clear();
     }
 
     private void hear(int peer, Message message) {
         machine.hearsay().ifPresent(told -> told.heard(peer, message, roster, machine.nowMillis()));
         replica.receive(peer, message);
-    }
-
-    private void synced(long mark) {
-        replica.synced(mark);
-        tickSoon();
     }
 
     @Override
@@ -201,20 +224,20 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void serve(int peer, Message.Request request) {
-        later(READ_MICROS, () -> {
-            replica.served(peer, request.answerFrom(books));
-            tickSoon();
+        processor.later(READ_MICROS, () -> {
+            Message.Answer answer = request.answerFrom(books);
+            post(replica -> replica.served(peer, answer));
         });
     }
 
     @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
-        onApplier(0, () -> restorer.restore(snapshot, changes));
+        ledgerThread.run(0, () -> restorer.restore(snapshot, changes));
     }
 
     @Override
     public void keep(int peer, Message.Piece piece) {
-        onApplier(costs.keepMicros(piece), () -> restorer.keep(peer, piece));
+        ledgerThread.run(costs.keeping(piece), () -> restorer.keep(peer, piece));
     }
 
     @Override
@@ -224,6 +247,7 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void log(Event event) {
+        replicaThread.charge(Costs.admitting(event));
         machine.courier().logged(event);
         machine.middleman().logged(event);
         boolean isOwn = notary.hasJustSigned(event);
@@ -242,16 +266,18 @@ final class NodeProcess implements Effects, Port.Listener {
         }
     }
 
-    /** Checking overlaps with the rounds that ordering takes, so it delays only this node's vouch. */
     @Override
     public void check(Event event, Roster creators, int rank) {
-        if (world.verdicts().isGood(event, creators)) {
-            later(costs.screenMicros(event.payload().count()), () -> replica.foundGood(event.ref()));
-        }
+        signatures.check(event, rank, () -> {
+            if (world.verdicts().isGood(event, creators)) {
+                post(replica -> replica.foundGood(event.ref()));
+            }
+        });
     }
 
     @Override
     public void trust(Event event, Roster creators) {
+        signatures.trust(event);
         if (machine.isHonest() && !world.verdicts().isGood(event, creators)) {
             world.referee()
                     .broken(Promise.P3, "node " + machine.id() + " trusted " + event + ", which holds a forgery");
@@ -260,24 +286,21 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void screen(Message.Parcel parcel) {
-        later(costs.screenMicros(parcel.items().size()), () -> {
+        signatures.screen(parcel.items().size(), () -> {
             List<Item> wellSigned = parcel.items().stream()
                     .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapNotary::verifies)
                             instanceof CheckedItem.Signed)
                     .toList();
-            replica.screened(parcel, wellSigned);
-            tickSoon();
+            post(replica -> replica.screened(parcel, wellSigned));
         });
     }
 
     @Override
     public void apply(Roster orderers, OrderedRound round) {
         long decidingEvents = machine.conduct().eventsLogged();
-        long items = round.events().stream()
-                .mapToLong(event -> event.payload().count())
-                .sum();
-        onApplier(
-                costs.applyMicros(items),
+        stages.decided(orderers.epoch(), round);
+        ledgerThread.apply(
+                round,
                 () -> restorer.extend(() -> books.apply(orderers, round).ifPresent(head -> {
                     machine.conduct().decided(head.header().height(), decidingEvents);
                     applied(head);
@@ -286,22 +309,26 @@ final class NodeProcess implements Effects, Port.Listener {
 
     @Override
     public void replay(Block block) {
-        onApplier(
-                costs.applyMicros(block.header().actionCount()),
+        signatures.forgetBelow(block.header());
+        ledgerThread.replay(
+                block.header().actionCount(),
                 () -> restorer.extend(() -> applied(books.replay(block))));
     }
 
     private void applied(Books.Head head) {
         world.referee().applied(machine.id(), head.header());
-        replica.applied(head.header(), head.nextRoster());
-        tickSoon();
+        post(replica -> {
+            stages.applied(head.header());
+            replica.applied(head.header(), head.nextRoster());
+        });
     }
 
     @Override
     public void certify(CertifiedHeader certified) {
         // Of the block's own roster: the replica may be in the next epoch before the applier gets to it.
         int depth = world.plan().rules().apply(roster.size()).depth();
-        onApplier(costs.certifyMicros(roster.supermajority()), () -> {
+        stages.certified(certified.header());
+        ledgerThread.certify(roster.supermajority(), () -> {
             books.certify(certified);
             world.referee().certified(certified.header().height(), books);
             desk.review();

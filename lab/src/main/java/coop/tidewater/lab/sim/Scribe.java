@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.protocol.event.Event;
 import java.util.ArrayList;
@@ -9,14 +10,9 @@ import java.util.stream.Stream;
 
 /** The thread that writes a node's event log. One sync runs at a time, and the next serves all who asked meanwhile. */
 final class Scribe {
-    /** Runs work after a delay, unless the process has died by then. */
-    interface Timer {
-        void later(long delayMicros, Runnable work);
-    }
-
     private final Machine machine;
     private final Costs costs;
-    private final Timer timer;
+    private final Processor processor;
     private final LongConsumer synced;
 
     private List<Logbook.Entry> queued = new ArrayList<>();
@@ -24,10 +20,10 @@ final class Scribe {
     private long wantedMark;
     private boolean isSyncing;
 
-    Scribe(Machine machine, Costs costs, Timer timer, LongConsumer synced) {
+    Scribe(Machine machine, Costs costs, Processor processor, LongConsumer synced) {
         this.machine = machine;
         this.costs = costs;
-        this.timer = timer;
+        this.processor = processor;
         this.synced = synced;
     }
 
@@ -54,7 +50,7 @@ final class Scribe {
         isSyncing = true;
         writing = queued;
         queued = new ArrayList<>();
-        timer.later(costs.syncMicros(machine.random()), () -> {
+        processor.spend(writing.size() * Costs.LOG_APPEND, false, () -> processor.later(costs.syncMicros(machine.random()), () -> {
             machine.logbook().write(writing);
             machine.conduct().synced(writing.size());
             writing = List.of();
@@ -63,7 +59,7 @@ final class Scribe {
                 beginSync();
             }
             synced.accept(mark);
-        });
+        }));
     }
 
     void interrupt() {

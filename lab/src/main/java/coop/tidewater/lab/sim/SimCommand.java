@@ -1,5 +1,10 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.workload.Scaling;
+import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.lab.workload.WorkloadException;
+import java.util.OptionalDouble;
+import java.util.ArrayList;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.roster.Roster;
@@ -37,12 +42,11 @@ public final class SimCommand implements Callable<Integer> {
     private static final int RANDOM_SEEDS = 100;
     private static final int SEEDS_BETWEEN_NEWS = 1_000;
 
-    private static final String LINKS =
-            "Links queue and serialise at each end, counting 4 bytes of framing, TLS records,"
-                    + " 52 bytes of TCP/IP a segment, and acknowledgements; a loss holds up its connection; there is no congestion"
-                    + " window. Clients are at their home node's site. Disk syncs and applying take time, the replica's own CPU none.";
+    private static final String LINKS = "Links queue and serialise at each end, with peers' and clients' bytes and their"
+            + " overhead; a loss holds up its connection; there is no congestion window. Clients are at their home"
+            + " node's site. Each node's threads share four cores, at costs measured on a real node.";
     private static final String STAND_INS = "Signatures are cheap stand-ins of true size. The ledger is a stand-in (a"
-            + " running hash, at most once) and reads are left out. Nodes share event objects, and what is a pure function"
+            + " running hash, at most once). Nodes share event objects, and what is a pure function"
             + " of an event is computed once for all. Details are those of the first seed. ";
     private static final String REALISTIC = "Signatures are cheap stand-ins of true size. The ledger, the event log and"
             + " the encoding of messages are the real ones, on simulated disks. ";
@@ -53,9 +57,18 @@ public final class SimCommand implements Callable<Integer> {
     @Option(
             names = "--scenario",
             paramLabel = "NAME",
-            completionCandidates = Names.class,
-            description = "One of: ${COMPLETION-CANDIDATES}. Without it, the seed picks size and faults.")
+            description = "A file in scenarios/, such as peak, third-down, slow-third, lossy, liars or fork-bomb."
+                    + " Without this or a workload, the seed picks size and faults.")
     private @Nullable String scenarioName;
+
+    @Option(names = "--workload", paramLabel = "FILE", description = "A workload, with its faults and batches.")
+    private @Nullable Path workloadFile;
+
+    @Option(
+            names = "--check",
+            description = "Run the scenario, or all, at the first size that its file gives (or at --nodes), and fail if a"
+                    + " figure is beyond its limit.")
+    private boolean checksLimits;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Default: 300 in a scenario, otherwise up to the seed.")
     private @Nullable Integer nodes;
@@ -75,20 +88,23 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--verbose", description = "Print each run's plan, and its progress second by second.")
     private boolean isVerbose;
 
-    @Option(names = "--peak-seconds", description = "Default: 30. The stall is 20 times this. Less is non-standard.")
-    private double peakSeconds = Scenario.STANDARD_PEAK_SECONDS;
+    @Option(names = "--peak-seconds", description = "Scales the time so that the peak lasts this long.")
+    private @Nullable Double peakSeconds;
+
+    @Option(names = "--rate-factor", paramLabel = "X", description = "Multiplies rates and windows.")
+    private double rateFactor = 1;
+
+    @Option(names = "--member-factor", paramLabel = "X", description = "Multiplies members, spaces and senders.")
+    private double memberFactor = 1;
+
+    @Option(names = "--time-factor", paramLabel = "X", description = "Multiplies the times of phases, batches and faults.")
+    private double timeFactor = 1;
 
     @Mixin
     private Tuning tuning;
 
+    private final Path root = Path.of(System.getProperty("commons.root", "."));
     private final Summary summary = new Summary();
-
-    static final class Names implements Iterable<String> {
-        @Override
-        public Iterator<String> iterator() {
-            return Arrays.stream(Scenario.values()).map(Scenario::toString).iterator();
-        }
-    }
 
     @Override
     public Integer call() throws IOException {
@@ -97,9 +113,20 @@ public final class SimCommand implements Callable<Integer> {
                 "--nodes must be from " + MIN_NODES + " to " + Roster.MAX_SEATS);
         require(seeds == null || seeds >= 1, "--seeds must be at least 1");
         require(threads >= 1, "--threads must be at least 1");
-        require(peakSeconds > 0, "--peak-seconds must be above 0");
+        require(peakSeconds == null || peakSeconds > 0, "--peak-seconds must be above 0");
+        require(workloadFile == null || (scenarioName == null && !checksLimits), "--workload goes without --scenario and --check");
+        try {
+            return checksLimits ? checkLimits() : report();
+        } catch (WorkloadException wrong) {
+            throw usage(String.valueOf(wrong.getMessage()));
+        }
+    }
+
+    private int report() throws IOException {
         long startNanos = System.nanoTime();
-        ObjectNode report = scenarioName == null ? runRandomSeeds() : runScenario(scenarioName);
+        ObjectNode report = scenarioName != null
+                ? runScenario(ScenarioReader.read(root, scenarioName))
+                : workloadFile != null ? runScenario(Scenario.of(Workload.read(workloadFile))) : runRandomSeeds();
         report.put("wall_seconds", Json.rounded((System.nanoTime() - startNanos) / 1e9));
         if (jsonFile != null) {
             Files.writeString(jsonFile, report.toPrettyString() + "\n");
@@ -109,31 +136,78 @@ public final class SimCommand implements Callable<Integer> {
         return summary.failedSeeds().isEmpty() ? 0 : 1;
     }
 
-    private ObjectNode runScenario(String name) {
-        Scenario scenario = Scenario.named(name)
-                .orElseThrow(() -> usage("there is no scenario " + name + ", only " + String.join(", ", new Names())));
+    private Scaling scaling() {
+        return new Scaling(rateFactor, memberFactor, timeFactor, OptionalDouble.empty());
+    }
+
+    private ObjectNode runScenario(Scenario scenario) {
         int size = Objects.requireNonNullElse(nodes, SCENARIO_NODES);
+        double seconds = Objects.requireNonNullElse(peakSeconds, scenario.peakSeconds());
         ObjectNode report = Json.object()
-                .put("scenario", name)
+                .put(workloadFile == null ? "scenario" : "workload", scenario.name())
                 .put("nodes", size)
-                .put("standard", tuning.isStandard() && peakSeconds >= Scenario.STANDARD_PEAK_SECONDS)
+                .put("standard", tuning.isStandard() && seconds >= scenario.peakSeconds() && scaling().equals(Scaling.NONE))
                 .put("model", STAND_INS + LINKS);
         report.putObject("options")
                 .put("first_seed", firstSeed)
-                .put("peak_seconds", peakSeconds)
+                .put("peak_seconds", seconds)
+                .put("rate_factor", rateFactor)
+                .put("member_factor", memberFactor)
+                .put("time_factor", timeFactor)
                 .putPOJO("pace", tuning.pace(size))
                 .putPOJO("rules", tuning.rules(size))
                 .putPOJO("costs", tuning.costs());
-        Path workloads = Path.of(System.getProperty("commons.root", "."), "workloads");
-        var population = new Population(scenario.workload(workloads, peakSeconds), size);
+        var population = new Population(supported(scenario.workload(seconds, scaling())), size);
         List<Result> results = seedRange(1)
-                .mapToObj(seed -> run(scenario.plan(seed, population, tuning), threads))
+                .mapToObj(seed -> run(scenario.plan(seed, population, tuning, tuning.discipline()), threads))
                 .toList();
         return report.setAll(summary.toJson()).setAll(results.getFirst().details());
     }
 
+    private static Workload supported(Workload workload) {
+        if (workload.hasDevices() || !workload.batches().isEmpty() || !workload.abusers().isEmpty()) {
+            throw new WorkloadException(workload.name() + ": the simulator has no devices, batches or abusers");
+        }
+        return workload;
+    }
+
+    private int checkLimits() {
+        boolean keptAll = true;
+        int checksRun = 0;
+        for (String name : scenarioName == null ? ScenarioReader.names(root) : List.of(scenarioName)) {
+            Scenario scenario = ScenarioReader.read(root, name);
+            for (Scenario.Check check : scenario.checks()) {
+                if (check.nodes() == Objects.requireNonNullElse(nodes, scenario.checks().getFirst().nodes())) {
+                    keptAll &= keepsLimits(scenario, check);
+                    checksRun++;
+                }
+            }
+        }
+        require(checksRun > 0, "no limits are given for that");
+        return keptAll && summary.failedSeeds().isEmpty() ? 0 : 1;
+    }
+
+    private boolean keepsLimits(Scenario scenario, Scenario.Check check) {
+        var population = new Population(scenario.workload(check.peakSeconds(), check.scaling()), check.nodes());
+        var reports = new ArrayList<ObjectNode>();
+        for (long seed = check.firstSeed(); seed < check.firstSeed() + check.seeds(); seed++) {
+            Result result = run(scenario.plan(seed, population, tuning, check.discipline()), threads);
+            var alone = new Summary();
+            alone.add(result);
+            reports.add(alone.toJson().setAll(result.details()));
+        }
+        boolean keptAll = true;
+        for (Limit limit : check.limits()) {
+            double value = limit.medianOf(reports);
+            keptAll &= limit.allows(value);
+            say("%-6s %s at %d nodes: %s, is %s"
+                    .formatted(limit.allows(value) ? "ok" : "FAILED", scenario.name(), check.nodes(), limit, value));
+        }
+        return keptAll;
+    }
+
     private ObjectNode runRandomSeeds() {
-        require(tuning.isStandard() && peakSeconds == Scenario.STANDARD_PEAK_SECONDS, "tuning needs a --scenario");
+        require(tuning.isStandard() && peakSeconds == null && scaling().equals(Scaling.NONE), "tuning and scaling need a --scenario or a --workload");
         OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             seedRange(RANDOM_SEEDS)

@@ -25,9 +25,7 @@ final class Simulation {
     private final World world;
     private final Chronicle chronicle;
     private final Operators operators;
-
-    /** What happens to the world from outside, by time. */
-    private final TreeMap<Long, List<Runnable>> cues = new TreeMap<>();
+    private final Cues cues;
 
     private Simulation(Plan plan, Scheduler scheduler, Consumer<Chronicle.Second> onlooker) {
         this.plan = plan;
@@ -35,14 +33,16 @@ final class Simulation {
         this.world = new World(plan, scheduler);
         this.operators = new Operators(world);
         this.chronicle = new Chronicle(world, onlooker);
-        cue(0, () -> world.machines().forEach(Machine::start));
+        this.cues = world.cues();
+        long scatterMicros = plan.costs().noise().scatterMicros();
+        world.machines().forEach(machine -> world.changeAt(machine.random().nextLong(scatterMicros + 1), machine::start));
         for (Plan.Spell spell : plan.spells()) {
-            cue(spell.fromMicros(), () -> regroup(spell.trouble()::begin));
-            cue(spell.untilMicros(), () -> regroup(spell.trouble()::end));
+            world.changeAt(spell.fromMicros(), () -> spell.trouble().begin(world));
+            world.changeAt(spell.untilMicros(), () -> spell.trouble().end(world));
         }
         int peak = plan.workload().peakPhase();
-        cue(plan.phaseMicros(peak), chronicle::peakBegins);
-        cue(plan.phaseMicros(peak + 1), chronicle::peakEnds);
+        cues.at(plan.phaseMicros(peak), chronicle::peakBegins);
+        cues.at(plan.phaseMicros(peak + 1), chronicle::peakEnds);
     }
 
     static Result run(Plan plan, int threads) {
@@ -81,9 +81,9 @@ final class Simulation {
                 return false;
             }
             long lookMicros = scheduler.nowMicros() + LOOK_MICROS;
-            while (!cues.isEmpty() && cues.firstKey() <= lookMicros) {
-                scheduler.runUntil(cues.firstKey());
-                cues.pollFirstEntry().getValue().forEach(Runnable::run);
+            while (!cues.isEmpty() && cues.nextMicros() <= lookMicros) {
+                scheduler.runUntil(cues.nextMicros());
+                cues.runNext();
             }
             scheduler.runUntil(lookMicros);
             operators.meet(lookMicros);
@@ -111,15 +111,6 @@ final class Simulation {
         }
         int open = world.crowds().stream().mapToInt(Crowd::errandsOpen).sum();
         return open == 0 ? Optional.empty() : Optional.of(open + " actions had no answer");
-    }
-
-    private void cue(long micros, Runnable change) {
-        cues.computeIfAbsent(micros, _ -> new ArrayList<>()).add(change);
-    }
-
-    private void regroup(Consumer<World> change) {
-        change.accept(world);
-        world.referee().stalls().regrouped(world.groups());
     }
 
     private boolean isSound() {

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import java.util.stream.IntStream;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.VoteSplitter;
@@ -18,14 +19,21 @@ interface Trouble {
 
     void end(World world);
 
-    static Trouble of(Fault.Effect effect, List<Integer> nodes) {
+    /** A workload's fault. An old disk needs an earlier {@link Backup}. */
+    static Trouble of(Fault.Effect effect, List<Integer> nodes, int allNodes) {
         return switch (effect) {
             case Fault.Kill _ -> new Crash(nodes, false);
+            case Fault.PowerLoss _ -> new Crash(nodes, true);
             case Fault.Pause _ -> new Pause(nodes);
+            case Fault.OldDisk _ -> new LostDisk(nodes, LostDisk.Loss.OLD_COPY);
+            case Fault.Wipe _ -> new LostDisk(nodes, LostDisk.Loss.ONLY_THE_FOUNDING_STATE);
+            case Fault.Leave _ -> new Leave(nodes);
+            case Fault.Partition _ -> new Partition(
+                    nodes, IntStream.range(0, allNodes).filter(node -> !nodes.contains(node)).boxed().toList(), false);
             case Fault.Slow(double delayMillis, double loss, double megabits) ->
                 new PoorLink(nodes, new Conditions(Micros.ofMillis(delayMillis), loss, megabits, megabits));
+            case Fault.Clock(double offsetSeconds) -> new WrongClock(nodes, Math.round(offsetSeconds * 1000));
             case Fault.Lie lie -> Lie.of(lie, nodes);
-            default -> throw new IllegalArgumentException("no scenario has the fault " + effect);
         };
     }
 
@@ -38,7 +46,7 @@ interface Trouble {
 
         @Override
         public void end(World world) {
-            world.machines(nodes).forEach(Machine::start);
+            world.machines(nodes).forEach(Machine::restart);
         }
     }
 
@@ -82,7 +90,7 @@ interface Trouble {
 
         @Override
         public void end(World world) {
-            world.machines(nodes).forEach(Machine::start);
+            world.machines(nodes).forEach(Machine::restart);
         }
     }
 

@@ -24,6 +24,7 @@ final class World {
     private final Network network;
     private final Referee referee;
     private final Verdicts verdicts;
+    private final Cues cues = new Cues();
     private final List<Draws> draws;
     private final List<Machine> machines = new ArrayList<>();
     private final List<Crowd> crowds = new ArrayList<>();
@@ -76,6 +77,18 @@ final class World {
 
     Network network() {
         return network;
+    }
+
+    /** For what may change who reaches whom. */
+    void changeAt(long micros, Runnable change) {
+        cues.at(micros, () -> {
+            change.run();
+            referee.stalls().regrouped(groups());
+        });
+    }
+
+    Cues cues() {
+        return cues;
     }
 
     Verdicts verdicts() {

@@ -56,6 +56,10 @@ public record Workload(
         return new SplittableRandom(mixed);
     }
 
+    public Workload withPhases(List<Phase> others) {
+        return new Workload(name, seed, members, coops, coopSkew, spaces, stateGigabytes, traffic, List.copyOf(others), batches, faults, abusers);
+    }
+
     public double seconds() {
         return startSeconds(phases.size());
     }

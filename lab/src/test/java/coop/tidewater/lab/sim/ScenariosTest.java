@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.protocol.Genesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.workload.Population;
@@ -15,14 +16,21 @@ class ScenariosTest {
     private static final int NODES = 10;
     private static final Scaling MINIATURE = new Scaling(0.02, 0.001, 1, OptionalDouble.empty());
 
-    private static Result run(Scenario scenario, int threads) {
-        Workload workload = MINIATURE.apply(scenario.workload(Path.of("../workloads"), 1));
-        return Simulation.run(scenario.plan(1, new Population(workload, NODES), new Tuning()), threads);
+    private static final Path ROOT = Path.of("..");
+
+    private static Result run(String name, int threads) {
+        Scenario scenario = ScenarioReader.read(ROOT, name);
+        return run(scenario, scenario.workload(scenario.peakSeconds() / 30, MINIATURE), threads);
+    }
+
+    private static Result run(Scenario scenario, Workload workload, int threads) {
+        var population = new Population(workload, NODES);
+        return Simulation.run(scenario.plan(1, population, new Tuning(), Genesis.Discipline.STANDARD), threads);
     }
 
     @Test
     void everyScenarioKeepsEveryPromise() {
-        for (Scenario scenario : Scenario.values()) {
+        for (String scenario : ScenarioReader.names(ROOT)) {
             Result result = run(scenario, 1);
             assertThat(result.violations()).as("%s", scenario).isEmpty();
             assertThat(result.waits().receipted())
@@ -32,8 +40,22 @@ class ScenariosTest {
     }
 
     @Test
+    void everyKindOfFaultInAWorkloadIsPlayed() {
+        for (String name : new String[] {"churn", "disks", "split"}) {
+            Scenario scenario = Scenario.of(Workload.read(ROOT.resolve("workloads/" + name + ".json")));
+            var scaling = new Scaling(0.005, 0.001, 0.2, OptionalDouble.empty());
+            Result result = run(scenario, scenario.workload(scenario.peakSeconds(), scaling), 1);
+
+            assertThat(result.violations()).as(name).isEmpty();
+            assertThat(result.counts().of(name.equals("churn") ? Mark.EPOCHS_ENTERED : Mark.BLOCKS_FETCHED))
+                    .as(name)
+                    .isPositive();
+        }
+    }
+
+    @Test
     void anActionWhoseHomeIsDownIsCarriedOnceHoweverManyNodesItsClientAsks() {
-        Result result = run(Scenario.THIRD_DOWN, 1);
+        Result result = run("third-down", 1);
 
         assertThat(result.counts().of(Mark.ITEMS_MERGED)).isPositive();
         assertThat(result.counts().of(Mark.ITEMS_CARRIED))
@@ -42,8 +64,8 @@ class ScenariosTest {
 
     @Test
     void theNumberOfThreadsChangesNothing() {
-        Result alone = run(Scenario.THIRD_DOWN, 1);
-        Result shared = run(Scenario.THIRD_DOWN, 3);
+        Result alone = run("third-down", 1);
+        Result shared = run("third-down", 3);
 
         assertThat(shared.lastBlock()).isEqualTo(alone.lastBlock());
         assertThat(shared.details()).isEqualTo(alone.details());

@@ -95,7 +95,7 @@ final class Script {
                 rules,
                 Pace::standard,
                 Topology.TARGET,
-                Costs.TARGET,
+                Costs.TARGET.with(Noise.NONE),
                 hasRealLedgers,
                 0,
                 spells,

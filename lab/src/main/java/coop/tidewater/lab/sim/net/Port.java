@@ -33,6 +33,7 @@ public final class Port {
     private final Encoder scratch = new Encoder();
     private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
     private Conditions conditions;
+    private long bytesToClients;
     private @Nullable Listener listener;
     private @Nullable Letter lastLetter;
 
@@ -131,6 +132,24 @@ public final class Port {
 
     void deliver(Link link, Letter letter) {
         Objects.requireNonNull(listener).received(link.peer(), letter.received());
+    }
+
+    /** A client's request has reached this port. */
+    public void fromClient(int sizeBytes, Runnable received) {
+        downlink.cross(Tcp.wireBytes(sizeBytes), inMicros -> agenda.at(inMicros, received));
+    }
+
+    /** An answer shares the uplink with what peers are sent. {@code arrivesAt} is told once that time is settled. */
+    public void toClient(int sizeBytes, long oneWayMicros, LongConsumer arrivesAt) {
+        long flightMicros = oneWayMicros + conditions.delayMicros();
+        long stallMicros = Tcp.stallMicros(sizeBytes, conditions.loss(), flightMicros + oneWayMicros, random);
+        bytesToClients += Tcp.wireBytes(sizeBytes);
+        uplink.cross(Tcp.wireBytes(sizeBytes), leftMicros -> arrivesAt.accept(leftMicros + flightMicros + stallMicros));
+    }
+
+    /** The part of the uplink's bytes that was not for peers. */
+    public long bytesToClients() {
+        return bytesToClients;
     }
 
     public Conditions conditions() {

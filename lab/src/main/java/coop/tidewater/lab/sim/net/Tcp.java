@@ -36,7 +36,11 @@ final class Tcp {
         int bytes = letter.sizeBytes();
         return letter.sent() instanceof Vouch
                 ? LENGTH_BYTES + bytes + Math.ceilDiv(bytes * HEADER_BYTES, SEGMENT_BYTES)
-                : streamBytes(bytes) + segments(bytes) * HEADER_BYTES;
+                : wireBytes(bytes);
+    }
+
+    static int wireBytes(int messageBytes) {
+        return streamBytes(messageBytes) + segments(messageBytes) * HEADER_BYTES;
     }
 
     /** What flows the other way: an acknowledgement for every second segment, and for the last. */

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.store;
 
+import java.util.Comparator;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
@@ -10,15 +11,27 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Suspends convicted nodes in batches, at the times that the real ledger would. */
-final class StandInCourt {
+/** Suspends convicted nodes in batches, at the times that the real ledger would, and makes the changes that it is told of. */
+public final class StandInCourt {
     private final Genesis.Discipline discipline;
     private final Set<Seat> convicted = new HashSet<>();
+    private final List<Seat> leaving = new ArrayList<>();
+    private final List<Seat> joining = new ArrayList<>();
     private long dueMillis;
     private long restedMillis;
 
-    StandInCourt(Genesis.Discipline discipline) {
+    public StandInCourt(Genesis.Discipline discipline) {
         this.discipline = discipline;
+    }
+
+    /** With the next block. Only between windows. */
+    public void remove(Seat seat) {
+        leaving.add(seat);
+    }
+
+    /** With the next block, in place of any seat with its id. Only between windows. */
+    public void admit(Seat seat) {
+        joining.add(seat);
     }
 
     /** Hears one block's evidence, and gives the roster of the next block. */
@@ -27,16 +40,21 @@ final class StandInCourt {
             dueMillis = Math.max(restedMillis, timeMillis + discipline.gatherMillis());
         }
         evidence.forEach(proof -> convicted.add(roster.seat(proof.creator())));
-        if (!discipline.suspends() || convicted.isEmpty() || timeMillis < dueMillis) {
-            return roster;
+        if (discipline.suspends() && !convicted.isEmpty() && timeMillis >= dueMillis) {
+            leaving.addAll(convicted);
+            convicted.clear();
+            restedMillis = timeMillis + discipline.intervalMillis();
         }
         var seats = new ArrayList<>(roster.seats());
         roster.seats().stream()
-                .filter(convicted::contains)
+                .filter(leaving::contains)
                 .limit(seats.size() - Governance.MIN_SEATS)
                 .forEach(seats::remove);
-        convicted.clear();
-        restedMillis = timeMillis + discipline.intervalMillis();
-        return seats.size() == roster.size() ? roster : new Roster(roster.epoch() + 1, seats);
+        joining.forEach(seat -> seats.removeIf(old -> old.id() == seat.id()));
+        seats.addAll(joining);
+        seats.sort(Comparator.comparingInt(Seat::id));
+        leaving.clear();
+        joining.clear();
+        return seats.equals(roster.seats()) ? roster : new Roster(roster.epoch() + 1, seats);
     }
 }

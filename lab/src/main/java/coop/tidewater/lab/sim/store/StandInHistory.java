@@ -47,10 +47,10 @@ public final class StandInHistory {
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
-    public StandInHistory(Genesis genesis, BiFunction<Event, Roster, CheckedEvent> check) {
+    public StandInHistory(Genesis genesis, StandInCourt court, BiFunction<Event, Roster, CheckedEvent> check) {
         this.genesis = genesis;
         this.check = check;
-        this.court = new StandInCourt(genesis.discipline());
+        this.court = court;
     }
 
     public Books newBooks() {
@@ -236,7 +236,11 @@ public final class StandInHistory {
 
         @Override
         public Books copy() {
-            throw new UnsupportedOperationException("only the real ledger has a disk");
+            var copy = new Copy();
+            copy.certified.putAll(certified);
+            copy.snapshots.copyShelfOf(snapshots);
+            copy.skippedHeight = Math.min(skippedHeight, certified().height());
+            return copy;
         }
 
         @Override

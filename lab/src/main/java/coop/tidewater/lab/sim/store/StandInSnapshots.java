@@ -61,6 +61,10 @@ final class StandInSnapshots {
         }
     }
 
+    void copyShelfOf(StandInSnapshots other) {
+        shelfNewestFirst.addAll(other.shelfNewestFirst);
+    }
+
     List<Anchor> blocks() {
         return List.copyOf(shelfNewestFirst);
     }

@@ -1,0 +1,52 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
+
+/** Takes the time that the ledger's one writer takes. It works in the order asked, but certificates go first. */
+final class LedgerThread {
+    private static final long FIRST = -1;
+
+    private final Costs costs;
+    private final SignatureThreads signatures;
+    private final ThreadPool writer;
+    private final ThreadPool disk;
+    private long nextRank;
+
+    LedgerThread(Processor processor, Costs costs, SignatureThreads signatures) {
+        this.costs = costs;
+        this.signatures = signatures;
+        writer = new ThreadPool(processor, 1, false);
+        disk = new ThreadPool(processor, 1, false);
+    }
+
+    void run(double workMicros, Runnable then) {
+        writer.run(nextRank++, workMicros, then);
+    }
+
+    void certify(int shares, Runnable then) {
+        writer.run(FIRST, Costs.certifying(shares), then);
+    }
+
+    /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */
+    void apply(OrderedRound round, Runnable then) {
+        long rank = nextRank++;
+        signatures.unbegunOf(round.events()).forEach(check -> writer.run(rank, check));
+        long items = round.events().stream()
+                .mapToLong(event -> event.payload().count())
+                .sum();
+        writer.run(rank, costs.applying(items), storing(items, then));
+    }
+
+    void replay(long actions, Runnable then) {
+        run(costs.applying(actions) + actions * Costs.ACTION_PARSING, storing(actions, then));
+    }
+
+    private Runnable storing(long actions, Runnable then) {
+        return () -> {
+            then.run();
+            disk.run(0, actions * Costs.STORING, () -> {});
+        };
+    }
+}

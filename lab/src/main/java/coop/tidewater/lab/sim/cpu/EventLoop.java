@@ -1,0 +1,82 @@
+package coop.tidewater.lab.sim.cpu;
+
+import coop.tidewater.lab.sim.time.Micros;
+import java.util.ArrayDeque;
+
+/**
+ * One thread that works in turns: it handles the inputs that have gathered, spends the time that they were charged,
+ * and only then ends the turn. A loop that has been idle begins at once.
+ */
+public final class EventLoop {
+    private final Processor processor;
+    private final long gatherMicros;
+    private final int maxInputsPerTurn;
+    private final Runnable afterTurn;
+    private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
+    private boolean isTurnSet;
+    private long lastTurnMicros = Long.MIN_VALUE / 2;
+    private long timerMicros = Micros.NEVER;
+    private double owedMicros;
+    private long busyMicros;
+
+    /** @param gatherMicros the least time from one turn's start to the next, unless inputs were left waiting */
+    public EventLoop(Processor processor, long gatherMicros, int maxInputsPerTurn, Runnable afterTurn) {
+        this.processor = processor;
+        this.gatherMicros = gatherMicros;
+        this.maxInputsPerTurn = maxInputsPerTurn;
+        this.afterTurn = afterTurn;
+    }
+
+    public void post(Runnable input) {
+        inputs.add(input);
+        wake();
+    }
+
+    public void charge(double workMicros) {
+        owedMicros += workMicros;
+    }
+
+    /** There will be a turn at about that time, or sooner. */
+    public void wakeAt(long dueMicros) {
+        if (dueMicros < timerMicros) {
+            timerMicros = dueMicros;
+            processor.later(dueMicros - processor.nowMicros(), () -> {
+                if (timerMicros == dueMicros) {
+                    timerMicros = Micros.NEVER;
+                    wake();
+                }
+            });
+        }
+    }
+
+    /** For how long the thread has had something to do, whether it had a core or not. */
+    public long busyMicros() {
+        return busyMicros;
+    }
+
+    private void wake() {
+        if (!isTurnSet) {
+            isTurnSet = true;
+            processor.later(Math.max(0, lastTurnMicros + gatherMicros - processor.nowMicros()), this::beginTurn);
+        }
+    }
+
+    private void beginTurn() {
+        lastTurnMicros = processor.nowMicros();
+        for (int taken = 0; taken < maxInputsPerTurn && !inputs.isEmpty(); taken++) {
+            inputs.remove().run();
+        }
+        processor.spend(owedMicros, false, this::endTurn);
+        owedMicros = 0;
+    }
+
+    private void endTurn() {
+        busyMicros += processor.nowMicros() - lastTurnMicros;
+        afterTurn.run();
+        if (inputs.isEmpty()) {
+            isTurnSet = false;
+        } else {
+            beginTurn();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package coop.tidewater.lab.sim.cpu;
+
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Task;
+import java.util.function.LongSupplier;
+
+/**
+ * The cores of one running process. While more threads want a core than there are, all of them slow down, and the
+ * background ones first. A piece of work keeps the speed at which it began.
+ */
+public final class Processor {
+    public static final int CORES = 4;
+
+    /** What Linux leaves a thread that is ten steps nicer than its rivals. */
+    private static final double LEAST_BACKGROUND_SHARE = 0.1;
+
+    /**
+     * The garbage collector's. Allocation follows work, so an idle process is never stopped.
+     *
+     * @param workMicros how much work passes between two pauses
+     */
+    public record Pauses(LongSupplier workMicros, LongSupplier lengthMicros) {}
+
+    private final Agenda agenda;
+    private final double slowness;
+    private final Pauses pauses;
+    private boolean isAlive = true;
+    private int foregroundThreads;
+    private int backgroundThreads;
+    private double busyMicros;
+    private double workUntilPauseMicros;
+    private long pauseEndMicros;
+
+    /** Of all pauses so far. Work that was under way ends later by as much as this has grown. */
+    private long pausedMicros;
+
+    /** @param slowness multiplies the time that any work takes */
+    public Processor(Agenda agenda, double slowness, Pauses pauses) {
+        this.agenda = agenda;
+        this.slowness = slowness;
+        this.pauses = pauses;
+        workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
+    }
+
+    public long nowMicros() {
+        return agenda.nowMicros();
+    }
+
+    /** A timer, which takes no core. */
+    public void later(long delayMicros, Runnable work) {
+        agenda.at(nowMicros() + delayMicros, () -> {
+            if (isAlive) {
+                work.run();
+            }
+        });
+    }
+
+    /** One thread works for as long as this would take on the reference processor, and then goes on. */
+    public void spend(double workMicros, boolean isBackground, Runnable then) {
+        count(isBackground, 1);
+        double share = isBackground
+                ? Math.clamp((double) (CORES - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE, 1)
+                : Math.min(1, (double) CORES / foregroundThreads);
+        account(workMicros);
+        long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);
+        agenda.at(endMicros, new Work(isBackground, then));
+    }
+
+    private void count(boolean isBackground, int threads) {
+        if (isBackground) {
+            backgroundThreads += threads;
+        } else {
+            foregroundThreads += threads;
+        }
+    }
+
+    private void account(double workMicros) {
+        busyMicros += workMicros * slowness;
+        workUntilPauseMicros -= workMicros;
+        if (workUntilPauseMicros <= 0) {
+            workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
+            long lengthMicros = Math.round(pauses.lengthMicros().getAsLong() * slowness);
+            pausedMicros += lengthMicros;
+            pauseEndMicros = Math.max(nowMicros(), pauseEndMicros) + lengthMicros;
+        }
+    }
+
+    /** Over all cores, counting work that has begun as done. */
+    public double busyMicros() {
+        return busyMicros;
+    }
+
+    /** No timer fires from now on, and no work ends. */
+    public void kill() {
+        isAlive = false;
+    }
+
+    private final class Work extends Task {
+        private final boolean isBackground;
+        private final Runnable then;
+        private long knownPausedMicros = pausedMicros;
+
+        Work(boolean isBackground, Runnable then) {
+            this.isBackground = isBackground;
+            this.then = then;
+        }
+
+        @Override
+        protected void run() {
+            if (pausedMicros > knownPausedMicros) {
+                long delayMicros = pausedMicros - knownPausedMicros;
+                knownPausedMicros = pausedMicros;
+                agenda.at(nowMicros() + delayMicros, this);
+            } else if (isAlive) {
+                count(isBackground, -1);
+                then.run();
+            }
+        }
+    }
+}

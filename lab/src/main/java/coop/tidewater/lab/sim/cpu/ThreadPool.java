@@ -1,0 +1,77 @@
+package coop.tidewater.lab.sim.cpu;
+
+import java.util.PriorityQueue;
+
+/** Threads that take jobs from one queue: the lowest rank first, and within a rank in order of arrival. */
+public final class ThreadPool {
+    public interface Job {
+        /** A thread has come to it. Returns the work that it takes, or {@link #CANCELLED}. */
+        double begin();
+
+        void end();
+    }
+
+    public static final double CANCELLED = -1;
+
+    private record Queued(long rank, long serial, Job job) implements Comparable<Queued> {
+        @Override
+        public int compareTo(Queued other) {
+            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(serial, other.serial);
+        }
+    }
+
+    private record FixedJob(double workMicros, Runnable then) implements Job {
+        @Override
+        public double begin() {
+            return workMicros;
+        }
+
+        @Override
+        public void end() {
+            then.run();
+        }
+    }
+
+    private final Processor processor;
+    private final boolean isBackground;
+    private final PriorityQueue<Queued> queue = new PriorityQueue<>();
+    private int idleThreads;
+    private long jobsQueued;
+    private double owedMicros;
+
+    public ThreadPool(Processor processor, int threads, boolean isBackground) {
+        this.processor = processor;
+        this.idleThreads = threads;
+        this.isBackground = isBackground;
+    }
+
+    public void run(long rank, double workMicros, Runnable then) {
+        run(rank, new FixedJob(workMicros, then));
+    }
+
+    public void run(long rank, Job job) {
+        queue.add(new Queued(rank, jobsQueued++, job));
+        beginJobs();
+    }
+
+    /** Work that nothing waits for. It is done along with the next job, which is cheaper to simulate. */
+    public void charge(double workMicros) {
+        owedMicros += workMicros;
+    }
+
+    private void beginJobs() {
+        while (idleThreads > 0 && !queue.isEmpty()) {
+            Job job = queue.remove().job();
+            double workMicros = job.begin();
+            if (workMicros != CANCELLED) {
+                idleThreads--;
+                processor.spend(workMicros + owedMicros, isBackground, () -> {
+                    job.end();
+                    idleThreads++;
+                    beginJobs();
+                });
+                owedMicros = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.core.edge.StageTimer.Stage;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Map;
+
+/** Where the wait for a receipt goes, in the stages that the simulator reports. */
+final class StageMetrics {
+    private final Histogram seconds = Histogram.builder()
+            .name("commons_wait_stage_seconds")
+            .help("The stages of the wait for a receipt, for a sample of the actions taken here")
+            .labelNames("stage")
+            .classicOnly()
+            .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5)
+            .withoutExemplars()
+            .build();
+
+    void register(PrometheusRegistry registry) {
+        for (Stage stage : Stage.values()) {
+            seconds.initLabelValues(stage.label());
+        }
+        registry.register(seconds);
+    }
+
+    void observe(Map<Stage, Long> millis) {
+        millis.forEach((stage, length) -> seconds.labelValues(stage.label()).observe(length / 1e3));
+    }
+}
