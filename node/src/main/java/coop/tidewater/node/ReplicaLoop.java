@@ -1,9 +1,9 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.core.outbox.AdmissionPolicy;
 import coop.tidewater.node.net.Mesh;

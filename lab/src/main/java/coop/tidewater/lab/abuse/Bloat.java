@@ -2,6 +2,7 @@ package coop.tidewater.lab.abuse;
 
 import coop.tidewater.lab.load.Cast;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
@@ -46,7 +47,7 @@ final class Bloat implements ActionSource {
     public Action next() {
         int percent = random.nextInt(100);
         if (percent < 20 || recruits.isEmpty()) {
-            return anyOf(stewards).sign(new Operation.Enrol(recruitsKey.publicKey()));
+            return anyOf(stewards).sign(new Operation.Enrol(NewKey.forEnrolment(recruitsKey)));
         }
         if (percent < 45 || spaces.isEmpty()) {
             return anyOf(recruits).sign(new Operation.CreateSpace(LONGEST_NAME, true));

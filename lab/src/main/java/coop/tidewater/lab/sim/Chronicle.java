@@ -50,8 +50,12 @@ final class Chronicle {
                             .sum(),
                     world.crowds().stream().mapToLong(Crowd::actionBytes).sum(),
                     world.machines().stream().map(Machine::busyMicros).toList(),
-                    world.machines().stream().map(machine -> machine.timedWaits().size()).toList(),
-                    ports.stream().map(port -> port.uplink().bytes() - port.bytesToClients()).toList(),
+                    world.machines().stream()
+                            .map(machine -> machine.timedWaits().size())
+                            .toList(),
+                    ports.stream()
+                            .map(port -> port.uplink().bytes() - port.bytesToClients())
+                            .toList(),
                     ports.stream().map(Port::bytesToClients).toList(),
                     ports.stream().map(port -> port.downlink().bytes()).toList(),
                     ports.stream().map(Port::messageBytesIn).toList());

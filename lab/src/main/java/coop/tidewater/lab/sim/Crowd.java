@@ -205,8 +205,13 @@ final class Crowd {
 
     private void confirm(Errand errand) {
         var client = new Desk.Client(agenda, errand.homeNode);
-        ask(client, anyNode(), desk -> desk.read(client, errand.action.signer(),
-                answer -> answer.ifPresent(proof -> world.referee().confirmed(errand, proof))));
+        ask(
+                client,
+                anyNode(),
+                desk -> desk.read(
+                        client,
+                        errand.action.signer(),
+                        answer -> answer.ifPresent(proof -> world.referee().confirmed(errand, proof))));
     }
 
     private void ask(Desk.Client client, int node, Consumer<Desk> request) {

@@ -1,26 +1,26 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.workload.Population;
-import coop.tidewater.node.core.outbox.IncomingAction;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.cpu.EventLoop;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.lab.workload.Population;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.edge.Submission;
+import coop.tidewater.node.core.outbox.AdmissionPolicy;
+import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -53,7 +53,13 @@ final class Desk {
     private boolean isServing;
     private long lookMicros;
 
-    Desk(World world, Machine machine, Processor processor, EventLoop replicaThread, Replica replica, StageTimer stages) {
+    Desk(
+            World world,
+            Machine machine,
+            Processor processor,
+            EventLoop replicaThread,
+            Replica replica,
+            StageTimer stages) {
         this.world = world;
         this.machine = machine;
         this.apiThread = new ThreadPool(processor, 1, false);
@@ -111,8 +117,9 @@ final class Desk {
     /** A block has been certified. */
     void review() {
         var settled = new ArrayList<Item>();
-        waiting.values().removeIf(waiters -> waiters.stream().allMatch(this::answers)
-                && settled.add(waiters.getFirst().action.toItem()));
+        waiting.values()
+                .removeIf(waiters -> waiters.stream().allMatch(this::answers)
+                        && settled.add(waiters.getFirst().action.toItem()));
         replicaThread.post(() -> settled.forEach(item -> {
             stages.settled(item).ifPresent(machine.timedWaits()::add);
             replica.settle(item);
@@ -131,16 +138,19 @@ final class Desk {
     /** The answer is empty if the node is not serving, or if its ledger is a stand-in. */
     void read(Client client, long account, Consumer<Optional<Answer>> answer) {
         receive(READ_BYTES, () -> {
-                        Optional<Answer> proof = isServing ? machine.books().read(account) : Optional.empty();
+            Optional<Answer> proof = isServing ? machine.books().read(account) : Optional.empty();
             reply(client, isServing ? READ_ANSWER_BYTES : REFUSAL_BYTES, () -> answer.accept(proof));
         });
     }
 
     private void receive(int sizeBytes, Runnable handling) {
-        machine.port().fromClient(sizeBytes, () -> apiThread.run(0, Costs.REQUEST, () -> {
-            lookAtReplica();
-            handling.run();
-        }));
+        machine.port()
+                .fromClient(
+                        sizeBytes,
+                        () -> apiThread.run(0, Costs.REQUEST, () -> {
+                            lookAtReplica();
+                            handling.run();
+                        }));
     }
 
     private void lookAtReplica() {

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.edge.StageTimer.Stage;
 import java.util.Comparator;
-import coop.tidewater.lab.sim.time.Micros;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -74,10 +74,19 @@ record Details(World world, Chronicle chronicle, Waits waits) {
         json.set(
                 "node_mbit_out",
                 Json.medianAndMax(healthy.stream().mapToDouble(bytesOut).map(bytes -> bytes * megabitsPerByte)));
-        json.set("node_mbit_out_to_clients", Json.medianAndMax(healthy.stream()
-                .mapToDouble(node -> (after.bytesToClients().get(node) - before.bytesToClients().get(node)) * megabitsPerByte)));
-        json.set("node_cores", Json.medianAndMax(healthy.stream()
-                .mapToDouble(node -> (after.busyMicros().get(node) - before.busyMicros().get(node)) / 1e6 / seconds)));
+        json.set(
+                "node_mbit_out_to_clients",
+                Json.medianAndMax(healthy.stream()
+                        .mapToDouble(node -> (after.bytesToClients().get(node)
+                                        - before.bytesToClients().get(node))
+                                * megabitsPerByte)));
+        json.set(
+                "node_cores",
+                Json.medianAndMax(healthy.stream()
+                        .mapToDouble(node -> (after.busyMicros().get(node)
+                                        - before.busyMicros().get(node))
+                                / 1e6
+                                / seconds)));
         json.set("stages_ms", stages(before, after));
         json.set(
                 "node_mbit_in",
@@ -111,8 +120,11 @@ record Details(World world, Chronicle chronicle, Waits waits) {
     /** The mean of each stage among the waits that nodes timed, and among the slowest fiftieth of those. */
     private ObjectNode stages(Chronicle.Meters before, Chronicle.Meters after) {
         List<Map<Stage, Long>> slowestFirst = world.honestMachines().stream()
-                .flatMap(machine -> machine.timedWaits()
-                        .subList(before.timedWaits().get(machine.id()), after.timedWaits().get(machine.id()))
+                .flatMap(machine -> machine
+                        .timedWaits()
+                        .subList(
+                                before.timedWaits().get(machine.id()),
+                                after.timedWaits().get(machine.id()))
                         .stream())
                 .sorted(Comparator.comparingLong(wait -> -sum(wait)))
                 .toList();
@@ -125,7 +137,12 @@ record Details(World world, Chronicle chronicle, Waits waits) {
     private static ObjectNode means(List<Map<Stage, Long>> waits) {
         ObjectNode json = Json.object();
         for (Stage stage : Stage.values()) {
-            json.put(stage.label(), Math.round(waits.stream().mapToLong(wait -> wait.getOrDefault(stage, 0L)).average().orElse(0)));
+            json.put(
+                    stage.label(),
+                    Math.round(waits.stream()
+                            .mapToLong(wait -> wait.getOrDefault(stage, 0L))
+                            .average()
+                            .orElse(0)));
         }
         return json;
     }

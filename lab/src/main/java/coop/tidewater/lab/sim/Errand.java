@@ -1,7 +1,6 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.event.Item;
 
 /** One action, from the moment it is due until its client is done with it. Nodes read only its final fields. */
 final class Errand {

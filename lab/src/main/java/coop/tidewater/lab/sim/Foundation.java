@@ -1,11 +1,10 @@
 package coop.tidewater.lab.sim;
 
-import java.util.Optional;
-import coop.tidewater.lab.sim.store.StandInCourt;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.store.RealBooks;
 import coop.tidewater.lab.sim.store.RealLogbook;
+import coop.tidewater.lab.sim.store.StandInCourt;
 import coop.tidewater.lab.sim.store.StandInHistory;
 import coop.tidewater.lab.sim.store.StandInLogbook;
 import coop.tidewater.lab.sim.store.Upkeep;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -35,7 +35,7 @@ record Foundation(
         Function<RandomGenerator, Books> books,
         Function<RandomGenerator, Books> emptyBooks,
         Function<RandomGenerator, Logbook> logbooks,
- Optional<StandInCourt> court) {
+        Optional<StandInCourt> court) {
     /** Few, so that some transfers fail for want of funds, and the order matters. */
     static final long CREDITS_EACH = 3;
 
@@ -70,7 +70,8 @@ record Foundation(
                 ReplayLimit.STANDARD,
                 _ -> history.newBooks(),
                 _ -> history.newBooks(),
-                _ -> new StandInLogbook(), Optional.of(court));
+                _ -> new StandInLogbook(),
+                Optional.of(court));
     }
 
     private static Foundation real(Population population, Roster roster, Genesis.Discipline discipline, Upkeep upkeep) {
@@ -96,7 +97,8 @@ record Foundation(
                     random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary.checker(genesis.hash()), random),
                     random -> new RealBooks(
                             genesis, new MemoryStore(), upkeep, CheapNotary.checker(genesis.hash()), random),
-                    random -> new RealLogbook(genesis.hash(), random), Optional.empty());
+                    random -> new RealLogbook(genesis.hash(), random),
+                    Optional.empty());
         }
     }
 }

@@ -26,8 +26,8 @@ record Limit(String figure, boolean isUpper, double bound) {
 
     Limit {
         if (!figure.startsWith("/") && !POINTERS.containsKey(figure)) {
-            throw new IllegalArgumentException(
-                    "there is no figure " + figure + ", only " + new TreeSet<>(POINTERS.keySet()) + " and /json/pointers");
+            throw new IllegalArgumentException("there is no figure " + figure + ", only "
+                    + new TreeSet<>(POINTERS.keySet()) + " and /json/pointers");
         }
     }
 

@@ -1,8 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.node.core.edge.StageTimer;
-import java.util.ArrayList;
-import java.util.Map;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
@@ -11,12 +8,15 @@ import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.edge.Clock;
 import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;

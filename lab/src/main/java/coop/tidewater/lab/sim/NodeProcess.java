@@ -1,23 +1,21 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.sim.cpu.EventLoop;
-import coop.tidewater.lab.sim.cpu.Processor;
-import coop.tidewater.lab.sim.cpu.ThreadPool;
-import coop.tidewater.node.core.edge.StageTimer;
-import coop.tidewater.node.core.message.Sketch;
-import java.util.ArrayList;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
-import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.core.Replica;
 import coop.tidewater.node.core.Restorer;
 import coop.tidewater.node.core.edge.Effects;
+import coop.tidewater.node.core.edge.StageTimer;
 import coop.tidewater.node.core.edge.Start;
 import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -27,6 +25,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -310,9 +309,7 @@ final class NodeProcess implements Effects, Port.Listener {
     @Override
     public void replay(Block block) {
         signatures.forgetBelow(block.header());
-        ledgerThread.replay(
-                block.header().actionCount(),
-                () -> restorer.extend(() -> applied(books.replay(block))));
+        ledgerThread.replay(block.header().actionCount(), () -> restorer.extend(() -> applied(books.replay(block))));
     }
 
     private void applied(Books.Head head) {

@@ -60,7 +60,9 @@ final class ScenarioReader {
 
     /** @param name of one in scenarios/, or the path of any such file */
     static Scenario read(Path root, String name) {
-        Path file = name.endsWith(SUFFIX) ? Path.of(name) : root.resolve("scenarios").resolve(name + SUFFIX);
+        Path file = name.endsWith(SUFFIX)
+                ? Path.of(name)
+                : root.resolve("scenarios").resolve(name + SUFFIX);
         try {
             return parse(root, name, Files.readString(file));
         } catch (IOException unreadable) {
@@ -165,7 +167,8 @@ final class ScenarioReader {
             case "half" -> among -> among.shuffled().subList(0, among.shuffled().size() / 2);
             case "third" -> among -> among.shuffled().subList(0, tolerated(among));
             case "tenth" ->
-                among -> among.shuffled().subList(0, Math.max(1, among.shuffled().size() / 10));
+                among ->
+                        among.shuffled().subList(0, Math.max(1, among.shuffled().size() / 10));
             case "watched" -> among -> List.of(among.watched());
             case "third-but-watched" ->
                 among -> among.shuffled().stream()
@@ -210,7 +213,9 @@ final class ScenarioReader {
             if (!isUpper && !skip(">")) {
                 throw new IllegalArgumentException(figure + " must be followed by < or >");
             }
-            checks.getLast().limits().add(new Limit(figure, isUpper, Double.parseDouble(next().replaceFirst("ms$", ""))));
+            checks.getLast()
+                    .limits()
+                    .add(new Limit(figure, isUpper, Double.parseDouble(next().replaceFirst("ms$", ""))));
         }
     }
 

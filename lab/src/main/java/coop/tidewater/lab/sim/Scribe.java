@@ -50,16 +50,19 @@ final class Scribe {
         isSyncing = true;
         writing = queued;
         queued = new ArrayList<>();
-        processor.spend(writing.size() * Costs.LOG_APPEND, false, () -> processor.later(costs.syncMicros(machine.random()), () -> {
-            machine.logbook().write(writing);
-            machine.conduct().synced(writing.size());
-            writing = List.of();
-            isSyncing = false;
-            if (wantedMark > mark) {
-                beginSync();
-            }
-            synced.accept(mark);
-        }));
+        processor.spend(
+                writing.size() * Costs.LOG_APPEND,
+                false,
+                () -> processor.later(costs.syncMicros(machine.random()), () -> {
+                    machine.logbook().write(writing);
+                    machine.conduct().synced(writing.size());
+                    writing = List.of();
+                    isSyncing = false;
+                    if (wantedMark > mark) {
+                        beginSync();
+                    }
+                    synced.accept(mark);
+                }));
     }
 
     void interrupt() {

@@ -1,20 +1,18 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.lab.workload.WorkloadException;
-import java.util.OptionalDouble;
-import java.util.ArrayList;
-import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -42,9 +40,10 @@ public final class SimCommand implements Callable<Integer> {
     private static final int RANDOM_SEEDS = 100;
     private static final int SEEDS_BETWEEN_NEWS = 1_000;
 
-    private static final String LINKS = "Links queue and serialise at each end, with peers' and clients' bytes and their"
-            + " overhead; a loss holds up its connection; there is no congestion window. Clients are at their home"
-            + " node's site. Each node's threads share four cores, at costs measured on a real node.";
+    private static final String LINKS =
+            "Links queue and serialise at each end, with peers' and clients' bytes and their"
+                    + " overhead; a loss holds up its connection; there is no congestion window. Clients are at their home"
+                    + " node's site. Each node's threads share four cores, at costs measured on a real node.";
     private static final String STAND_INS = "Signatures are cheap stand-ins of true size. The ledger is a stand-in (a"
             + " running hash, at most once). Nodes share event objects, and what is a pure function"
             + " of an event is computed once for all. Details are those of the first seed. ";
@@ -66,8 +65,9 @@ public final class SimCommand implements Callable<Integer> {
 
     @Option(
             names = "--check",
-            description = "Run the scenario, or all, at the first size that its file gives (or at --nodes), and fail if a"
-                    + " figure is beyond its limit.")
+            description =
+                    "Run the scenario, or all, at the first size that its file gives (or at --nodes), and fail if a"
+                            + " figure is beyond its limit.")
     private boolean checksLimits;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Default: 300 in a scenario, otherwise up to the seed.")
@@ -97,7 +97,10 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--member-factor", paramLabel = "X", description = "Multiplies members, spaces and senders.")
     private double memberFactor = 1;
 
-    @Option(names = "--time-factor", paramLabel = "X", description = "Multiplies the times of phases, batches and faults.")
+    @Option(
+            names = "--time-factor",
+            paramLabel = "X",
+            description = "Multiplies the times of phases, batches and faults.")
     private double timeFactor = 1;
 
     @Mixin
@@ -114,7 +117,9 @@ public final class SimCommand implements Callable<Integer> {
         require(seeds == null || seeds >= 1, "--seeds must be at least 1");
         require(threads >= 1, "--threads must be at least 1");
         require(peakSeconds == null || peakSeconds > 0, "--peak-seconds must be above 0");
-        require(workloadFile == null || (scenarioName == null && !checksLimits), "--workload goes without --scenario and --check");
+        require(
+                workloadFile == null || (scenarioName == null && !checksLimits),
+                "--workload goes without --scenario and --check");
         try {
             return checksLimits ? checkLimits() : report();
         } catch (WorkloadException wrong) {
@@ -146,7 +151,11 @@ public final class SimCommand implements Callable<Integer> {
         ObjectNode report = Json.object()
                 .put(workloadFile == null ? "scenario" : "workload", scenario.name())
                 .put("nodes", size)
-                .put("standard", tuning.isStandard() && seconds >= scenario.peakSeconds() && scaling().equals(Scaling.NONE))
+                .put(
+                        "standard",
+                        tuning.isStandard()
+                                && seconds >= scenario.peakSeconds()
+                                && scaling().equals(Scaling.NONE))
                 .put("model", STAND_INS + LINKS);
         report.putObject("options")
                 .put("first_seed", firstSeed)
@@ -165,7 +174,9 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private static Workload supported(Workload workload) {
-        if (workload.hasDevices() || !workload.batches().isEmpty() || !workload.abusers().isEmpty()) {
+        if (workload.hasDevices()
+                || !workload.batches().isEmpty()
+                || !workload.abusers().isEmpty()) {
             throw new WorkloadException(workload.name() + ": the simulator has no devices, batches or abusers");
         }
         return workload;
@@ -177,7 +188,9 @@ public final class SimCommand implements Callable<Integer> {
         for (String name : scenarioName == null ? ScenarioReader.names(root) : List.of(scenarioName)) {
             Scenario scenario = ScenarioReader.read(root, name);
             for (Scenario.Check check : scenario.checks()) {
-                if (check.nodes() == Objects.requireNonNullElse(nodes, scenario.checks().getFirst().nodes())) {
+                if (check.nodes()
+                        == Objects.requireNonNullElse(
+                                nodes, scenario.checks().getFirst().nodes())) {
                     keptAll &= keepsLimits(scenario, check);
                     checksRun++;
                 }
@@ -207,7 +220,9 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private ObjectNode runRandomSeeds() {
-        require(tuning.isStandard() && peakSeconds == null && scaling().equals(Scaling.NONE), "tuning and scaling need a --scenario or a --workload");
+        require(
+                tuning.isStandard() && peakSeconds == null && scaling().equals(Scaling.NONE),
+                "tuning and scaling need a --scenario or a --workload");
         OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             seedRange(RANDOM_SEEDS)

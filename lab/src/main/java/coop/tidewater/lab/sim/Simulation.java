@@ -6,10 +6,7 @@ import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.node.core.edge.Progress;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -35,7 +32,8 @@ final class Simulation {
         this.chronicle = new Chronicle(world, onlooker);
         this.cues = world.cues();
         long scatterMicros = plan.costs().noise().scatterMicros();
-        world.machines().forEach(machine -> world.changeAt(machine.random().nextLong(scatterMicros + 1), machine::start));
+        world.machines()
+                .forEach(machine -> world.changeAt(machine.random().nextLong(scatterMicros + 1), machine::start));
         for (Plan.Spell spell : plan.spells()) {
             world.changeAt(spell.fromMicros(), () -> spell.trouble().begin(world));
             world.changeAt(spell.untilMicros(), () -> spell.trouble().end(world));

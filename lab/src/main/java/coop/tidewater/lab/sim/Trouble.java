@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import java.util.stream.IntStream;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.VoteSplitter;
@@ -9,6 +8,7 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Fault;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Something that can be wrong for a while. Troubles may overlap, and begin and end only between windows. */
 interface Trouble {
@@ -28,8 +28,14 @@ interface Trouble {
             case Fault.OldDisk _ -> new LostDisk(nodes, LostDisk.Loss.OLD_COPY);
             case Fault.Wipe _ -> new LostDisk(nodes, LostDisk.Loss.ONLY_THE_FOUNDING_STATE);
             case Fault.Leave _ -> new Leave(nodes);
-            case Fault.Partition _ -> new Partition(
-                    nodes, IntStream.range(0, allNodes).filter(node -> !nodes.contains(node)).boxed().toList(), false);
+            case Fault.Partition _ ->
+                new Partition(
+                        nodes,
+                        IntStream.range(0, allNodes)
+                                .filter(node -> !nodes.contains(node))
+                                .boxed()
+                                .toList(),
+                        false);
             case Fault.Slow(double delayMillis, double loss, double megabits) ->
                 new PoorLink(nodes, new Conditions(Micros.ofMillis(delayMillis), loss, megabits, megabits));
             case Fault.Clock(double offsetSeconds) -> new WrongClock(nodes, Math.round(offsetSeconds * 1000));

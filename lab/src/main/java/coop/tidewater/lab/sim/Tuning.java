@@ -35,7 +35,9 @@ final class Tuning {
     @Option(names = "--apply-micros", description = "Tuning: the time to apply one action (default: ${DEFAULT-VALUE}).")
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
-    @Option(names = "--no-noise", description = "Tuning: like machines that start at once, never pause, and agree on the time.")
+    @Option(
+            names = "--no-noise",
+            description = "Tuning: like machines that start at once, never pause, and agree on the time.")
     boolean isQuiet;
 
     @Option(names = "--no-suspension", description = "Tuning: proved liars keep their seats.")

@@ -57,7 +57,19 @@ public record Workload(
     }
 
     public Workload withPhases(List<Phase> others) {
-        return new Workload(name, seed, members, coops, coopSkew, spaces, stateGigabytes, traffic, List.copyOf(others), batches, faults, abusers);
+        return new Workload(
+                name,
+                seed,
+                members,
+                coops,
+                coopSkew,
+                spaces,
+                stateGigabytes,
+                traffic,
+                List.copyOf(others),
+                batches,
+                faults,
+                abusers);
     }
 
     public double seconds() {

@@ -1,12 +1,12 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.protocol.Genesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.protocol.Genesis;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;

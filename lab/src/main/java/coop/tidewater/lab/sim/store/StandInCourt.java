@@ -1,12 +1,12 @@
 package coop.tidewater.lab.sim.store;
 
-import java.util.Comparator;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

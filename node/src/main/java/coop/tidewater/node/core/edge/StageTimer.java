@@ -86,7 +86,9 @@ public final class StageTimer {
     }
 
     public void applied(BlockHeader block) {
-        uncertified.stream().filter(round -> round.gave(block)).forEach(round -> round.appliedMillis = clock.nowMillis());
+        uncertified.stream()
+                .filter(round -> round.gave(block))
+                .forEach(round -> round.appliedMillis = clock.nowMillis());
     }
 
     public void certified(BlockHeader block) {
