@@ -63,7 +63,7 @@ const outcome = (r) => r.withBytes(() => ({ verdict: r.octet(), created: r.varin
 
 const signedEvent = (r) => ({
   epoch: r.varint(), creator: r.varint(), round: r.varint(), index: r.varint(),
-  parentsHash: r.hex(), time: r.varint(), payloadHash: r.hex(), signature: r.hex(64),
+  parentsHash: r.hex(), time: r.varint(), ticket: r.optional(() => r.hex(48)), payloadHash: r.hex(), signature: r.hex(64),
 });
 
 const evidence = (r) =>

@@ -12,6 +12,7 @@ final class Consensus {
     private final int supermajority;
     private final Rules rules;
     private final Rounds rounds;
+    private final TicketVerifier verifier;
     private final List<OrderedRound> ordered = new ArrayList<>();
     private long certifiedRound = -1;
     private long electionRound;
@@ -19,10 +20,11 @@ final class Consensus {
     private long coinFlips;
     private long staleEvents;
 
-    Consensus(int rosterSize, Rules rules, Rounds rounds) {
+    Consensus(int rosterSize, Rules rules, Rounds rounds, TicketVerifier verifier) {
         this.supermajority = Rules.supermajorityOf(rosterSize);
         this.rules = rules;
         this.rounds = rounds;
+        this.verifier = verifier;
     }
 
     /** Takes in an event that was just added. Only a witness votes, so only a witness can decide a round. */
@@ -86,7 +88,7 @@ final class Consensus {
     private void decideRounds() {
         while (electionRound + 2 < rounds.end()) {
             if (election == null) {
-                election = new Election(electionRound, rounds, supermajority, rules.coinPeriod());
+                election = new Election(electionRound, rounds, supermajority, rules, verifier);
             }
             if (!election.isDecided()) {
                 return;

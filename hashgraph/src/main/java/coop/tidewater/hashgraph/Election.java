@@ -21,7 +21,8 @@ final class Election {
     private final long round;
     private final Rounds rounds;
     private final int supermajority;
-    private final int coinPeriod;
+    private final Rules rules;
+    private final Draw draw;
     private final List<Candidate> undecided = new ArrayList<>();
     private final List<Vertex> famous = new ArrayList<>();
 
@@ -35,7 +36,7 @@ final class Election {
 
     private record Candidate(Vertex witness, int creator, int forkNumber, Ballots yes) {}
 
-    /** A witness votes by its sight of the round before its own. */
+    /** A witness votes by its sight of the round before its own. In a draw the creator casts another's votes. */
     private record Voter(Event event, int creator, Witnesses endorsed, Witnesses stronglySeen) {
         static Voter of(Vertex witness) {
             Sight sight = witness.view().outlook().previous();
@@ -65,11 +66,12 @@ final class Election {
         }
     }
 
-    Election(long round, Rounds rounds, int supermajority, int coinPeriod) {
+    Election(long round, Rounds rounds, int supermajority, Rules rules, TicketVerifier verifier) {
         this.round = round;
         this.rounds = rounds;
         this.supermajority = supermajority;
-        this.coinPeriod = coinPeriod;
+        this.rules = rules;
+        this.draw = new Draw(rounds, verifier);
         for (Vertex witness : rounds.get(round).witnesses()) {
             undecided.add(new Candidate(
                     witness, witness.event().creator(), witness.view().forkNumber(), new Ballots()));
@@ -81,7 +83,7 @@ final class Election {
 
     /** Lets a witness decide what it can. The witnesses that it descends from must have been heard. */
     void hear(Vertex witness) {
-        int distance = (int) (witness.event().round() - round);
+        int distance = distanceOf(witness.event());
         if (distance < 2 || isDecided()) {
             return;
         }
@@ -89,7 +91,8 @@ final class Election {
         BitSet seen = voter.stronglySeen().creators();
         Invariant.H2.check(seen.cardinality() >= supermajority, witness);
         enterVotes(distance - 1, seen);
-        if (!isCoinRound(distance)) {
+        // Only where every witness of the round follows its majority does a supermajority bind them all.
+        if (!rules.isCoinRound(distance) && !rules.isDrawRound(distance)) {
             undecided.removeIf(candidate -> decides(voter, distance, candidate));
         }
     }
@@ -115,16 +118,29 @@ final class Election {
         seen.andNot(entered.at(distance));
         entered.at(distance).or(seen);
         List<Voter> voters = seen.stream()
-                .mapToObj(creator -> Voter.of(stronglySeenWitness(round + distance, creator)))
+                .mapToObj(creator -> voterFor(stronglySeenWitness(round + distance, creator)))
                 .toList();
         for (Candidate candidate : undecided) {
             BitSet yes = candidate.yes().at(distance);
             for (Voter voter : voters) {
-                if (votesYes(voter, distance, candidate)) {
+                if (votesYes(voter, candidate)) {
                     yes.set(voter.creator());
                 }
             }
         }
+    }
+
+    /** The winner of a draw is an ancestor, so it has been heard, and the votes that it counts are entered. */
+    private Voter voterFor(Vertex witness) {
+        Voter voter = Voter.of(witness);
+        while (rules.isDrawRound(distanceOf(voter.event()))) {
+            voter = Voter.of(draw.winnerAmong(voter.endorsed(), voter.event().round() - 1));
+        }
+        return new Voter(voter.event(), witness.event().creator(), voter.endorsed(), voter.stronglySeen());
+    }
+
+    private int distanceOf(Event voter) {
+        return (int) (voter.round() - round);
     }
 
     /** By invariant H1 there is only one, whoever sees it. */
@@ -133,12 +149,13 @@ final class Election {
         return Invariant.H3.require(held.witness(creator, held.stronglySeen().forkNumberOf(creator)), votingRound);
     }
 
-    private boolean votesYes(Voter voter, int distance, Candidate candidate) {
+    private boolean votesYes(Voter voter, Candidate candidate) {
+        int distance = distanceOf(voter.event());
         if (distance == 1) {
             return voter.endorsed().contains(candidate.creator(), candidate.forkNumber());
         }
         Tally tally = tally(voter, distance, candidate);
-        if (isCoinRound(distance) && !tally.reaches(supermajority)) {
+        if (rules.isCoinRound(distance) && !tally.reaches(supermajority)) {
             coinFlips++;
             return coin(voter.event());
         }
@@ -166,10 +183,6 @@ final class Election {
         votes.and(candidate.yes().at(distance - 1));
         int yes = votes.cardinality();
         return new Tally(yes, all - yes);
-    }
-
-    private boolean isCoinRound(int distance) {
-        return distance % coinPeriod == 0;
     }
 
     /** A middle bit of the hash. The paper takes it from the signature, but one event can be signed in two ways. */

@@ -16,23 +16,24 @@ import org.jspecify.annotations.Nullable;
  * IllegalStateException} is a broken {@link Invariant}, on which the node must halt.
  */
 public final class Hashgraph {
-    private final int depth;
+    private final Rules rules;
     private final Rounds rounds;
     private final Division division;
     private final Consensus consensus;
 
+    /** A graph by itself, in which no ticket counts. A node needs the other constructor. */
     public Hashgraph(int rosterSize, Rules rules) {
-        this(rosterSize, rules, Memo.NONE);
+        this(rosterSize, rules, Memo.NONE, TicketVerifier.NONE);
     }
 
-    public Hashgraph(int rosterSize, Rules rules, Memo memo) {
+    public Hashgraph(int rosterSize, Rules rules, Memo memo, TicketVerifier verifier) {
         if (rosterSize < 1 || rosterSize > Slot.MAX_CREATOR + 1) {
             throw new IllegalArgumentException("a roster cannot have " + rosterSize + " seats");
         }
-        depth = rules.depth();
+        this.rules = rules;
         rounds = new Rounds(rosterSize, memo);
         division = new Division(rosterSize, rounds);
-        consensus = new Consensus(rosterSize, rules, rounds);
+        consensus = new Consensus(rosterSize, rules, rounds, verifier);
     }
 
     /**
@@ -80,6 +81,14 @@ public final class Hashgraph {
         return division.draft(creator, parents);
     }
 
+    /**
+     * Whether an honest creator puts a ticket into its event in this slot: only into a witness, and only while an
+     * election has been open for so long that the next round may hold a draw.
+     */
+    public boolean needsTicket(Slot slot) {
+        return slot.isWitness() && rules.drawsBy(slot.round() - (decidedRound() + 1));
+    }
+
     /** Says that the rounds up to this one are settled, and prunes. It may be far ahead of the events held. */
     public void certifiedThrough(long round) {
         consensus.certifiedThrough(round);
@@ -87,7 +96,7 @@ public final class Hashgraph {
 
     /** How far the floor is below the certified round. */
     public int depth() {
-        return depth;
+        return rules.depth();
     }
 
     /** The lowest round that is held or admitted. */

@@ -1,20 +1,28 @@
 package coop.tidewater.hashgraph;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * The constants of the ordering rule, which every node of a network must share.
  *
  * @param depth how many rounds below itself a round can still order; an event left further behind is stale
  * @param coinPeriod every voting round whose distance from the candidate is a multiple of this is a coin round
+ * @param draws a voting round is a draw round if that division leaves one of these remainders
  */
-public record Rules(int depth, int coinPeriod, Judges judges) {
+public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges) {
     /** Goes up whenever the same graph could be ordered differently. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     public static final int MAX_STANDARD_DEPTH = 24;
 
     private static final int MIN_STANDARD_DEPTH = 8;
     private static final int DEPTH_TIMES_SEATS = 384;
     private static final int STANDARD_COIN_PERIOD = 10;
+
+    /** An election that gets this far is rare unless somebody keeps it open. */
+    private static final Set<Integer> STANDARD_DRAWS = Set.of(5, 8);
 
     public Rules {
         if (depth < 1) {
@@ -24,6 +32,15 @@ public record Rules(int depth, int coinPeriod, Judges judges) {
         if (coinPeriod < 3) {
             throw new IllegalArgumentException("the coin period must be at least 3 rounds, not " + coinPeriod);
         }
+        if (draws.stream().anyMatch(place -> place < 3 || place >= coinPeriod)) {
+            throw new IllegalArgumentException("draws must lie between the second voting round and the coin: " + draws);
+        }
+        draws = Set.copyOf(draws);
+    }
+
+    /** Without draws, as in the paper. */
+    public Rules(int depth, int coinPeriod, Judges judges) {
+        this(depth, coinPeriod, Set.of(), judges);
     }
 
     /**
@@ -32,15 +49,39 @@ public record Rules(int depth, int coinPeriod, Judges judges) {
      */
     public static Rules standard(int rosterSize) {
         int depth = Math.clamp(DEPTH_TIMES_SEATS / rosterSize, MIN_STANDARD_DEPTH, MAX_STANDARD_DEPTH);
-        return new Rules(depth, STANDARD_COIN_PERIOD, Judges.ANY);
+        return new Rules(depth, STANDARD_COIN_PERIOD, STANDARD_DRAWS, Judges.ANY);
     }
 
     public Rules withDepth(int other) {
-        return new Rules(other, coinPeriod, judges);
+        return new Rules(other, coinPeriod, draws, judges);
     }
 
     public Rules withJudges(Judges other) {
-        return new Rules(depth, coinPeriod, other);
+        return new Rules(depth, coinPeriod, draws, other);
+    }
+
+    public Rules withDraws(Set<Integer> other) {
+        return new Rules(depth, coinPeriod, other, judges);
+    }
+
+    /** As many draws as fit: at every third remainder, so that each has two rounds in which to decide. */
+    public Rules withFrequentDraws() {
+        return withDraws(IntStream.iterate(3, place -> place < coinPeriod, place -> place + 3)
+                .boxed()
+                .collect(Collectors.toSet()));
+    }
+
+    boolean isCoinRound(int distance) {
+        return distance % coinPeriod == 0;
+    }
+
+    boolean isDrawRound(int distance) {
+        return draws.contains(distance % coinPeriod);
+    }
+
+    /** Whether an election that has got this far has had a draw, or has one in the next voting round. */
+    boolean drawsBy(long distance) {
+        return draws.stream().anyMatch(place -> place <= distance + 1);
     }
 
     /** More than two thirds, so that any two supermajorities share an honest creator. */

@@ -5,7 +5,7 @@
  * <pre>
  * Lineage     see, strongly see
  * Division    divideRounds
- * Election    decideFame
+ * Election    decideFame, with a Draw for an election that stays open
  * Ordering    findOrder
  * Consensus   the loop around the last two, and pruning
  * </pre>

@@ -1,16 +1,21 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 
@@ -18,16 +23,33 @@ import java.util.function.Function;
 final class Events {
     private static final Signature BLANK = Signature.of(new byte[Signature.BYTES]);
 
+    /** Stands in for BLS: each creator has one genuine ticket for a round. */
+    static final TicketVerifier TICKETS = ticketsOf(0);
+
     private Events() {}
 
-    /** An event of good shape: its index follows from its self-parent. */
+    static TicketVerifier ticketsOf(long keys) {
+        return (creator, round, ticket) -> ticket.equals(ticket(keys, creator, round));
+    }
+
+    static DrawTicket ticket(long keys, int creator, long round) {
+        Hash hash = Hash.of(new Encoder().fixed64(keys).varint(creator).varint(round));
+        return new DrawTicket(BlsSignature.of(Arrays.copyOf(hash.bytes(), BlsSignature.BYTES)));
+    }
+
     static Event make(int creator, long round, Collection<EventRef> parents, long timeMillis) {
+        return make(creator, round, parents, timeMillis, Optional.empty());
+    }
+
+    /** An event of good shape: its index follows from its self-parent. */
+    static Event make(
+            int creator, long round, Collection<EventRef> parents, long timeMillis, Optional<DrawTicket> ticket) {
         List<EventRef> sorted = inOrder(creator, parents);
         boolean continues = !sorted.isEmpty()
                 && sorted.getFirst().creator() == creator
                 && sorted.getFirst().round() == round;
         var slot = new Slot(creator, round, continues ? sorted.getFirst().index() + 1 : 0);
-        return Event.create(Hash.ZERO, 0, slot, sorted, timeMillis, Payload.EMPTY, _ -> BLANK);
+        return Event.create(Hash.ZERO, 0, slot, sorted, timeMillis, ticket, Payload.EMPTY, _ -> BLANK);
     }
 
     static List<EventRef> inOrder(int creator, Collection<EventRef> parents) {

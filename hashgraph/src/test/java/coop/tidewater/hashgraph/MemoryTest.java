@@ -24,7 +24,7 @@ class MemoryTest {
     @ValueSource(booleans = {false, true})
     void nothingKeepsAPrunedRoundAlive(boolean shared) {
         Memo memo = shared ? new Memo() : Memo.NONE;
-        var graph = new Hashgraph(4, new Rules(3, 10, Judges.ANY), memo);
+        var graph = new Hashgraph(4, new Rules(3, 10, Judges.ANY), memo, Events.TICKETS);
         var early = new ArrayList<WeakReference<?>>();
         List<EventRef> tips = List.of();
         for (int step = 0; step < 40; step++) {
@@ -54,7 +54,7 @@ class MemoryTest {
         for (int seed = 0; seed < 12; seed++) {
             Network network = new Network(seed, 4, false).run(100);
             var memo = new Memo();
-            var ahead = new Hashgraph(4, network.rules, memo);
+            var ahead = new Hashgraph(4, network.rules, memo, Events.TICKETS);
             network.made.forEach(ahead::add);
             ahead.certifiedThrough(ahead.decidedRound());
             System.gc();
@@ -84,7 +84,7 @@ class MemoryTest {
     /** Every answer of a node that is offered everything, again and again, while its floor rises. */
     private static List<Object> replay(Network network, int seed, Memo memo) {
         var random = new Random(seed);
-        var graph = new Hashgraph(network.rosterSize, network.rules, memo);
+        var graph = new Hashgraph(network.rosterSize, network.rules, memo, Events.TICKETS);
         var answers = new ArrayList<Object>();
         for (int certified = -1; certified < network.agreed.size(); certified += 1 + random.nextInt(8)) {
             graph.certifiedThrough(certified);

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,7 +36,9 @@ final class Network {
         JUNK_NAMED_BY_AN_HONEST_NODE,
         WRONG_ROUND_REFUSED,
         STALE_EVENT,
-        COIN_FLIP
+        COIN_FLIP,
+        DRAW_WON_BY_TICKET,
+        DRAW_WON_BY_DEFAULT
     }
 
     private static final int MIN_ROUNDS = 3;
@@ -47,6 +51,8 @@ final class Network {
     final Rules rules;
 
     private final Random random;
+    private final Random ticketDice;
+    private final double ticketShare;
     private final boolean asksTwin;
     private final Twin twin;
     private final List<Node> nodes = new ArrayList<>();
@@ -57,9 +63,12 @@ final class Network {
 
     Network(long seed, int rosterSize, boolean asksTwin) {
         this.random = new Random(seed * 7919);
+        this.ticketDice = new Random(~seed * 7919);
+        this.ticketShare = ticketDice.nextDouble();
         this.rosterSize = rosterSize;
         this.asksTwin = asksTwin;
-        rules = new Rules(1 + random.nextInt(4), 3 + random.nextInt(2), pick(List.of(Judges.values())));
+        rules = new Rules(1 + random.nextInt(4), 3 + random.nextInt(2), pick(List.of(Judges.values())))
+                .withFrequentDraws();
         twin = new Twin(rosterSize, rules);
         parentsPerEvent = rosterSize <= 10 && random.nextBoolean() ? 1 + random.nextInt(2) : rosterSize;
         syncsPerEvent = 1 + random.nextInt(3);
@@ -109,6 +118,8 @@ final class Network {
         if (asksTwin) {
             assertEquals(twin.order().stream().limit(agreed.size()).toList(), agreed);
             note(Seen.COIN_FLIP, twin.coinFlips);
+            note(Seen.DRAW_WON_BY_TICKET, twin.drawsWonByTicket);
+            note(Seen.DRAW_WON_BY_DEFAULT, twin.drawsWonByDefault);
             note(Seen.BOTH_FORKS_FAMOUS, twin.famousForks);
         }
     }
@@ -126,10 +137,18 @@ final class Network {
     }
 
     private Event make(int creator, long round, List<EventRef> parents) {
-        Event event = Events.make(creator, round, parents, 1 + random.nextInt(1_000_000));
+        Event event = Events.make(creator, round, parents, 1 + random.nextInt(1_000_000), anyTicket(creator, round));
         made.add(event);
         twin.learn(event);
         return event;
+    }
+
+    /** Genuine, forged or none, whoever the creator: safety asks nothing of tickets. */
+    private Optional<DrawTicket> anyTicket(int creator, long round) {
+        long keys = ticketDice.nextBoolean() ? 0 : ticketDice.nextLong();
+        return ticketDice.nextDouble() < ticketShare
+                ? Optional.of(Events.ticket(keys, creator, round))
+                : Optional.empty();
     }
 
     private final class Node {
@@ -150,12 +169,12 @@ final class Network {
             this.lies = lies;
             this.face = face;
             this.memo = memo;
-            graph = new Hashgraph(rosterSize, rules, memo);
+            graph = new Hashgraph(rosterSize, rules, memo, Events.TICKETS);
         }
 
         void step() {
             if (chance(0.02)) {
-                graph = new Hashgraph(rosterSize, rules, memo);
+                graph = new Hashgraph(rosterSize, rules, memo, Events.TICKETS);
                 nextRound = 0;
                 learnOfCertificate();
             } else if (chance(pruning)) {

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,10 +27,18 @@ final class Twin {
     private final Rules rules;
     private final Map<EventRef, Event> events = new LinkedHashMap<>();
     private final Map<List<Object>, Object> answers = new HashMap<>();
+    private final TicketVerifier verifier;
     int coinFlips;
+    int drawsWonByTicket;
+    int drawsWonByDefault;
     int famousForks;
 
     Twin(int rosterSize, Rules rules) {
+        this(rosterSize, rules, Events.TICKETS);
+    }
+
+    Twin(int rosterSize, Rules rules, TicketVerifier verifier) {
+        this.verifier = verifier;
         this.rosterSize = rosterSize;
         this.rules = rules;
     }
@@ -151,7 +160,9 @@ final class Twin {
     }
 
     private Optional<Boolean> decision(Event voter, Event candidate) {
-        return isCoinRound(voter, candidate) ? Optional.empty() : supermajorityVote(voter, candidate);
+        return isCoinRound(voter, candidate) || isDrawRound(voter, candidate)
+                ? Optional.empty()
+                : supermajorityVote(voter, candidate);
     }
 
     private Optional<Boolean> supermajorityVote(Event voter, Event candidate) {
@@ -165,6 +176,9 @@ final class Twin {
         return once(List.of("vote", voter, candidate), () -> {
             if (voter.round() == candidate.round() + 1) {
                 return endorsed(voter, candidate.round()).containsValue(candidate);
+            }
+            if (isDrawRound(voter, candidate)) {
+                return vote(winner(voter), candidate);
             }
             if (isCoinRound(voter, candidate)
                     && supermajorityVote(voter, candidate).isEmpty()) {
@@ -183,6 +197,27 @@ final class Twin {
 
     private boolean isCoinRound(Event voter, Event candidate) {
         return (voter.round() - candidate.round()) % rules.coinPeriod() == 0;
+    }
+
+    private boolean isDrawRound(Event voter, Event candidate) {
+        return rules.draws().contains((int) (voter.round() - candidate.round()) % rules.coinPeriod());
+    }
+
+    private Event winner(Event voter) {
+        Event winner = Collections.min(
+                endorsed(voter, voter.round() - 1).values(),
+                Comparator.comparing((Event witness) -> lot(witness).isEmpty())
+                        .thenComparing(witness -> lot(witness).orElse(Hash.ZERO))
+                        .thenComparingInt(Event::creator));
+        drawsWonByTicket += lot(winner).isPresent() ? 1 : 0;
+        drawsWonByDefault += lot(winner).isEmpty() ? 1 : 0;
+        return winner;
+    }
+
+    private Optional<Hash> lot(Event witness) {
+        return witness.ticket()
+                .filter(ticket -> verifier.isGenuine(witness.creator(), witness.round(), ticket))
+                .map(ticket -> Hash.of(ticket.signature().bytes()));
     }
 
     private long rightRound(Event x) {

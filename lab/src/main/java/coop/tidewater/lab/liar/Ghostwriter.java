@@ -2,6 +2,7 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.hashgraph.Admission;
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.TicketVerifier;
 import coop.tidewater.node.core.message.Limits;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -38,7 +39,7 @@ final class Ghostwriter {
 
     private Hashgraph emptyGraph() {
         return new Hashgraph(
-                insider.roster().size(), insider.rules(), insider.settings().memo());
+                insider.roster().size(), insider.rules(), insider.settings().memo(), TicketVerifier.NONE);
     }
 
     void learn(Event event) {

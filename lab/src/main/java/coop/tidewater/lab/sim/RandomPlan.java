@@ -93,9 +93,10 @@ final class RandomPlan {
 
     private Rules rules() {
         return new Rules(
-                dice.oneOf(2, 3, 4, 6, 10, 20, 50),
-                dice.oneOf(3, 3, 3, 4, 10),
-                dice.chance(0.5) ? Judges.ANY : Judges.ALL);
+                        dice.oneOf(2, 3, 4, 6, 10, 20, 50),
+                        dice.oneOf(3, 3, 3, 4, 10),
+                        dice.chance(0.5) ? Judges.ANY : Judges.ALL)
+                .withFrequentDraws();
     }
 
     /** Few parents make for split votes, and a narrow uplink for parcels. */

@@ -6,6 +6,7 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Judges;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.hashgraph.TicketVerifier;
 import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.protocol.event.Event;
 import java.lang.management.ManagementFactory;
@@ -91,7 +92,7 @@ public class OrderBenchmark {
 
     private List<Hashgraph> order(int sharers, Memo memo) {
         Rules rules = Rules.standard(nodes).withJudges(judges);
-        List<Hashgraph> graphs = Stream.generate(() -> new Hashgraph(nodes, rules, memo))
+        List<Hashgraph> graphs = Stream.generate(() -> new Hashgraph(nodes, rules, memo, TicketVerifier.NONE))
                 .limit(sharers)
                 .toList();
         for (Event event : events) {

@@ -2,6 +2,7 @@ package coop.tidewater.node.log;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
@@ -11,6 +12,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The events that one segment has mentioned so far. A parent is spelled out the first time, and after that is the
@@ -31,7 +33,8 @@ final class Dictionary {
 
     void write(Event event, Encoder out) {
         event.slot().encode(out.varint(event.epoch()));
-        event.signature().encode(out.varint(event.timeMillis()));
+        DrawTicket.encodeOptional(event.ticket(), out.varint(event.timeMillis()));
+        event.signature().encode(out);
         event.payload().encode(out.list(event.parents(), this::writeParent));
         mention(event.ref());
     }
@@ -40,9 +43,11 @@ final class Dictionary {
         long epoch = in.varint();
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
+        Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
         Signature signature = Signature.decode(in);
         List<EventRef> parents = in.list(Slot.MAX_CREATOR + 1, this::readParent);
-        Event event = Event.create(network, epoch, slot, parents, timeMillis, Payload.decode(in), _ -> signature);
+        Event event =
+                Event.create(network, epoch, slot, parents, timeMillis, ticket, Payload.decode(in), _ -> signature);
         mention(event.ref());
         return event;
     }

@@ -7,7 +7,7 @@ import java.net.ProtocolException;
 
 /** The first frame that each side of a link sends: the version of the protocol, and the network. */
 final class Hello {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private Hello() {}
 

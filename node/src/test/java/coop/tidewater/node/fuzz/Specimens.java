@@ -29,6 +29,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
@@ -196,7 +197,10 @@ final class Specimens {
 
     private static Event event(Slot slot, List<EventRef> parents, long timeMillis) {
         Payload payload = Payload.of(List.of(payment(NETWORK).toItem()));
-        return Event.create(NETWORK, 0, slot, parents, timeMillis, payload, hash -> KEY.sign(hash.bytes()));
+        Optional<DrawTicket> ticket = slot.round() == 0
+                ? Optional.empty()
+                : Optional.of(new DrawTicket(BlsSignature.of(new byte[BlsSignature.BYTES])));
+        return Event.create(NETWORK, 0, slot, parents, timeMillis, ticket, payload, hash -> KEY.sign(hash.bytes()));
     }
 
     private static Action payment(Hash network) {

@@ -3,8 +3,10 @@ package coop.tidewater.node.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -141,8 +144,16 @@ class EventLogTest {
             for (int creator = 0; creator < creators; creator++) {
                 var payload = Payload.of(List.of(new Item(randomBytes(30))));
                 var signature = Signature.of(randomBytes(Signature.BYTES));
-                events.add(
-                        Event.create(Hash.ZERO, 0, new Slot(creator, round, 0), parents, 7, payload, _ -> signature));
+                var ticket = Optional.of(new DrawTicket(BlsSignature.of(new byte[BlsSignature.BYTES])));
+                events.add(Event.create(
+                        Hash.ZERO,
+                        0,
+                        new Slot(creator, round, 0),
+                        parents,
+                        7,
+                        round == 9 ? ticket : Optional.empty(),
+                        payload,
+                        _ -> signature));
             }
         }
         return events;

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -14,7 +15,7 @@ import java.util.function.Function;
 public record Event(EventRef ref, EventHeader header, Signature signature, List<EventRef> parents, Payload payload) {
     private static final ThreadLocal<Encoder> SCRATCH = ThreadLocal.withInitial(Encoder::new);
 
-    /** Makes an event; {@code sign} is given its hash. */
+    /** Makes an event without a ticket, as nearly all are. */
     public static Event create(
             Hash network,
             long epoch,
@@ -23,7 +24,20 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
             long timeMillis,
             Payload payload,
             Function<Hash, Signature> sign) {
-        var header = new EventHeader(epoch, slot, hashOf(parents), timeMillis, payload.hash());
+        return create(network, epoch, slot, parents, timeMillis, Optional.empty(), payload, sign);
+    }
+
+    /** Makes an event; {@code sign} is given its hash. */
+    public static Event create(
+            Hash network,
+            long epoch,
+            Slot slot,
+            List<EventRef> parents,
+            long timeMillis,
+            Optional<DrawTicket> ticket,
+            Payload payload,
+            Function<Hash, Signature> sign) {
+        var header = new EventHeader(epoch, slot, hashOf(parents), timeMillis, ticket, payload.hash());
         Hash hash = header.hash(network);
         return new Event(new EventRef(slot, hash), header, sign.apply(hash), List.copyOf(parents), payload);
     }
@@ -64,14 +78,16 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
         long epoch = in.varint();
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
+        Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
         Signature signature = Signature.decode(in);
         List<EventRef> parents = in.list(Slot.MAX_CREATOR + 1, EventRef::decode);
-        return create(network, epoch, slot, parents, timeMillis, Payload.decode(in), hash -> signature);
+        return create(network, epoch, slot, parents, timeMillis, ticket, Payload.decode(in), hash -> signature);
     }
 
     public void encode(Encoder out) {
         slot().encode(out.varint(epoch()));
-        signature.encode(out.varint(timeMillis()));
+        DrawTicket.encodeOptional(ticket(), out.varint(timeMillis()));
+        signature.encode(out);
         payload.encode(out.list(parents, EventRef::encode));
     }
 
@@ -93,6 +109,10 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
 
     public long timeMillis() {
         return header.timeMillis();
+    }
+
+    public Optional<DrawTicket> ticket() {
+        return header.ticket();
     }
 
     public Hash hash() {

@@ -16,6 +16,7 @@ public interface Notary {
 
     boolean isEventSignedBy(Seat creator, Hash event, Signature signature);
 
+    /** Also signs the message of a draw's ticket, which is hashed under another domain than any block. */
     BlsSignature signBlock(Hash block);
 
     /** Empty if a share is not even well formed. */

@@ -254,8 +254,17 @@ final class Author {
     private void create(Slot slot, List<EventRef> parents, boolean mayCarry) {
         Payload payload = mayCarry ? outbox.take(Limits.maxPayloadBytes(roster.size()), slot.round()) : Payload.EMPTY;
         long timeMillis = Math.max(0, context.clock().wallMillis());
+        var ticket =
+                new DrawTickets(context.network(), roster, context.notary(), context.tally()).forOwnEvent(slot, graph);
         Event event = Event.create(
-                context.network(), roster.epoch(), slot, parents, timeMillis, payload, context.notary()::signEvent);
+                context.network(),
+                roster.epoch(),
+                slot,
+                parents,
+                timeMillis,
+                ticket,
+                payload,
+                context.notary()::signEvent);
         parents.forEach(parent -> namedSlots[parent.creator()] = parent.packedSlot());
         newest = event.ref();
         createdMillis = context.nowMillis();

@@ -75,7 +75,8 @@ public final class Epoch implements Intake.Listener {
         graph = new Hashgraph(
                 roster.size(),
                 context.settings().rulesOf(roster),
-                context.settings().memo());
+                context.settings().memo(),
+                new DrawTickets(context.network(), roster, context.notary(), context.tally()));
         tips = new Tips(roster.size());
         var parts = new Parts(context, roster, pace, graph, tips, chain, outbox);
         self = roster.creatorOf(context.self());

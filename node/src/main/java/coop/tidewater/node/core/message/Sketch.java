@@ -4,6 +4,7 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventHeader;
 import coop.tidewater.protocol.event.EventRef;
@@ -144,7 +145,8 @@ public final class Sketch implements Message {
     public void encode(Encoder out) {
         EventHeader header = signed.header();
         header.slot().encode(out.octet(isWhole ? WHOLE_EVENT : BARE_EVENT).varint(header.epoch()));
-        signed.signature().encode(out.varint(header.timeMillis()));
+        DrawTicket.encodeOptional(header.ticket(), out.varint(header.timeMillis()));
+        signed.signature().encode(out);
         payload.encode(out);
         SlotCodec.encode(parentSlots, ref.round(), out);
         Event whole = wholeEvent();
@@ -159,6 +161,7 @@ public final class Sketch implements Message {
         long epoch = in.varint();
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
+        Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
         Signature signature = Signature.decode(in);
         Payload payload = Payload.decode(in);
         long[] slots = selfParentFirst(SlotCodec.decode(in, slot.round()), slot.creator());
@@ -166,10 +169,10 @@ public final class Sketch implements Message {
             List<EventRef> parents = Arrays.stream(slots)
                     .mapToObj(parent -> new EventRef(parent, Hash.decode(in)))
                     .toList();
-            return whole(Event.create(network, epoch, slot, parents, timeMillis, payload, hash -> signature));
+            return whole(Event.create(network, epoch, slot, parents, timeMillis, ticket, payload, hash -> signature));
         }
         Hash fingerprint = Hash.decode(in);
-        var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, payload.hash());
+        var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, ticket, payload.hash());
         var ref = new EventRef(slot, header.hash(network));
         return new Sketch(ref, new SignedHeader(header, signature), slots, fingerprint, payload, false, null);
     }
