@@ -59,12 +59,14 @@ final class ActionFlood implements Tactic {
 
             @Override
             void answered(Channel channel, long tag, Response response, int bytes) {
-                if (response instanceof Response.Receipted(Receipt receipt)
-                        && open.remove(tag) instanceof Action action) {
+                Action action = open.remove(tag);
+                if (action == null) {
+                    return;
+                }
+                if (response instanceof Response.Receipted(Receipt receipt)) {
                     source.applied(action, receipt.outcome());
-                } else if (response instanceof Problem problem
-                        && open.remove(tag) instanceof Action action
-                        && problem.code().isRefusal()) {
+                } else if (response instanceof Problem problem && problem.code().isRefusal()) {
+
                     source.refused(action);
                 }
             }

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.abuse;
 
-import coop.tidewater.lab.load.Cast;
+import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -29,6 +29,7 @@ final class Bloat implements ActionSource {
     private final int honestMembers;
     private final RandomGenerator random;
     private final SigningKey recruitsKey;
+    private final Operation enrolment;
     private final List<OwnAccount> stewards;
     private final List<OwnAccount> recruits = new ArrayList<>();
     private final Map<Long, OwnAccount> byId = new HashMap<>();
@@ -40,6 +41,7 @@ final class Bloat implements ActionSource {
         this.random = random;
         honestMembers = cast.population().members();
         recruitsKey = SigningKey.fromSeed(cast.secret("recruits", node));
+        enrolment = new Operation.Enrol(NewKey.forEnrolment(recruitsKey));
         stewards.forEach(steward -> byId.put(steward.id(), steward));
     }
 
@@ -47,7 +49,7 @@ final class Bloat implements ActionSource {
     public Action next() {
         int percent = random.nextInt(100);
         if (percent < 20 || recruits.isEmpty()) {
-            return anyOf(stewards).sign(new Operation.Enrol(NewKey.forEnrolment(recruitsKey)));
+            return anyOf(stewards).sign(enrolment);
         }
         if (percent < 45 || spaces.isEmpty()) {
             return anyOf(recruits).sign(new Operation.CreateSpace(LONGEST_NAME, true));

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.abuse;
 
-import coop.tidewater.lab.load.Cast;
+import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** Sends some bytes, which need not be a whole request, and then only keeps the connection. */
 final class RawLine extends Line {
     private static final Duration TRICKLE_PERIOD = Duration.ofSeconds(2);
-    private static final Duration DEAF_LIFETIME = Duration.ofSeconds(10);
+    private static final Duration DEAF_LIFETIME = Duration.ofSeconds(30);
 
     enum Then {
         FALLS_SILENT,

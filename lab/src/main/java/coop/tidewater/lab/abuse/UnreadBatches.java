@@ -16,6 +16,8 @@ final class UnreadBatches implements Tactic {
     private static final int CONNECTIONS = 1000;
     private static final int ONE_IN_HTTP = 5;
 
+    private static final int ONE_IN_OTHERS = 7;
+
     private record Message(ByteBuf bytes, int requests) {
         static Message filledWith(Request request) {
             var one = new Encoder();
@@ -29,9 +31,11 @@ final class UnreadBatches implements Tactic {
         }
     }
 
-    /** The most requests; large answers from memory; requests that have to wait; the largest answers. */
-    private final List<Message> messages = Stream.<Request>of(
-                    new Request.Status(),
+    /** The most requests that a message can hold, which is what costs a node most memory. */
+    private final Message most = Message.filledWith(new Request.Status());
+
+    /** For a few connections: large answers from memory; requests that have to wait; the largest answers. */
+    private final List<Message> others = Stream.<Request>of(
                     new Request.Read(new Query.OfAccount(0), 0),
                     new Request.Read(new Query.OfAccount(0), 1L << 34),
                     new Request.Blocks(1))
@@ -45,7 +49,7 @@ final class UnreadBatches implements Tactic {
 
     @Override
     public Line newLine(Siege siege, int slot) {
-        Message message = messages.get(slot % messages.size());
+        Message message = slot % ONE_IN_OTHERS == 0 ? others.get(slot % others.size()) : most;
         if (slot % ONE_IN_HTTP == 0) {
             ByteBuf header =
                     RawLine.text(RawLine.batchHeader(siege, message.bytes().readableBytes()));

@@ -2,9 +2,10 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.crowd.ClientOption;
+import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.lab.load.Share;
 import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
@@ -41,6 +42,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private NodeOptions nodeOptions;
+
+    @Mixin
+    private ClientOption client;
 
     @Mixin
     private Output output;
@@ -116,7 +120,13 @@ public final class BenchCommand implements Callable<Integer> {
     private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis, Duration countdown)
             throws InterruptedException, ExecutionException {
         try (var clients = new ClientMachine(
-                        plan, Share.WHOLE, genesis.hash(), network.endpoints(), findings, output::progress);
+                        plan,
+                        Share.WHOLE,
+                        client.kind(),
+                        genesis.hash(),
+                        network.endpoints(),
+                        findings,
+                        output::progress);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
             List<Integer> unready = clients.awaitNodes(() ->

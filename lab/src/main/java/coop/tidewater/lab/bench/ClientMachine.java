@@ -1,11 +1,13 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.abuse.Abusers;
 import coop.tidewater.lab.abuse.Harm;
 import coop.tidewater.lab.abuse.Victim;
 import coop.tidewater.lab.check.Balances;
+import coop.tidewater.lab.check.ChainCheck;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.History;
 import coop.tidewater.lab.check.NodeCheck;
@@ -13,12 +15,15 @@ import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Outage;
 import coop.tidewater.lab.check.Placement;
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.crowd.ActionSigner;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.crowd.Variation;
 import coop.tidewater.lab.load.Connections;
 import coop.tidewater.lab.load.Driver;
-import coop.tidewater.lab.load.Performance;
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.lab.load.Share;
-import coop.tidewater.lab.load.Stage;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.node.Niceness;
 import coop.tidewater.node.config.Address;
@@ -50,12 +55,13 @@ final class ClientMachine implements AutoCloseable {
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
     private final Plan plan;
-    private final List<Endpoint> endpoints;
+    private final List<NodeAccess> endpoints;
     private final Findings findings;
     private final Consumer<String> progress;
     private final History history;
     private final Transport transport;
     private final Verifier verifier;
+    private final Connections connections;
     private final Stage stage;
     private final Driver driver;
     private final NodeWatch watch;
@@ -64,8 +70,9 @@ final class ClientMachine implements AutoCloseable {
     ClientMachine(
             Plan plan,
             Share share,
+            ClientKind client,
             Hash network,
-            List<Endpoint> endpoints,
+            List<NodeAccess> endpoints,
             Findings findings,
             Consumer<String> progress) {
         this.plan = plan;
@@ -76,13 +83,20 @@ final class ClientMachine implements AutoCloseable {
         transport = new Transport(
                 Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
-        var nodes = new Connections(
-                transport,
-                verifier,
-                endpoints.stream().map(Endpoint::forClients).toList(),
+        connections = new Connections(
+                address -> client == ClientKind.LIBRARY
+                        ? transport.connectAcknowledged(Endpoint.plain(address), verifier)
+                        : transport.connect(address, verifier),
+                endpoints.stream().map(NodeAccess::forClients).toList(),
                 node -> endpoints.get(node).direct().isEmpty());
-        stage = new Stage(plan.cast(), plan.faults(), share, network, nodes);
-        driver = new Driver(stage, history);
+        stage = new Stage(
+                plan.cast(),
+                plan.faults(),
+                share,
+                network,
+                ActionSigner.of(plan.cast(), network),
+                Variation.of(client));
+        driver = new Driver(stage, connections, history);
         watch = new NodeWatch(plan, new NodeCheck(findings));
     }
 
@@ -117,7 +131,7 @@ final class ClientMachine implements AutoCloseable {
             Performance performance;
             // A loop that queues behind the nodes' threads would send late and in bursts, as no crowd does.
             try (var _ = Niceness.goAhead()) {
-                performance = driver.run(clock, watch::sampleNow, progress);
+                performance = driver.run(plan.faults(), clock, watch::sampleNow, progress);
             }
             harms = abusers.await();
             return performance;
@@ -138,7 +152,7 @@ final class ClientMachine implements AutoCloseable {
         }
         firstEntries.add(history.size());
         progress.accept("checking %,d actions against the final order".formatted(history.size()));
-        long connectionsOpened = stage.connections().opened();
+        long connectionsOpened = connections.opened();
         OrderCheck check = new OrderCheck(history, findings);
         ShareRecord.Order order = checkOrder(check, outages);
         watch.finish();
@@ -146,6 +160,7 @@ final class ClientMachine implements AutoCloseable {
                 plan.networkName(),
                 stage.network().toString(),
                 stage.share(),
+                stage.variation().client(),
                 performance.tally(),
                 performance.payouts(),
                 performance.comebacks().stream().map(watch::recovery).toList(),
@@ -187,7 +202,7 @@ final class ClientMachine implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> isReady(int node) {
-        return stage.connections().allTo(node).stream()
+        return connections.allTo(node).stream()
                 .map(connection -> connection
                         .read(new Query.OfAccount(0), 0)
                         .handle((reading, _) ->
@@ -198,7 +213,7 @@ final class ClientMachine implements AutoCloseable {
     }
 
     private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages) throws InterruptedException {
-        Audit audit = new Audit(stage, findings);
+        NodeAudit audit = new NodeAudit(stage, connections, findings);
         long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
         List<Integer> current = audit.awaitNodesAt(finalPosition);
         Optional<Genesis> genesis = verifier.genesis();
@@ -213,18 +228,15 @@ final class ClientMachine implements AutoCloseable {
         }
         progress.accept("%d nodes serve position %,d".formatted(current.size(), finalPosition));
         audit.compareStateHashes(current, finalPosition);
-        Balances balances = new Balances(
-                IntStream.range(0, plan.cast().accounts())
-                        .mapToLong(plan.cast()::startingCredits)
-                        .toArray(),
-                findings);
+        Balances balances = Balances.of(plan.cast().accounts(), plan.cast()::startingCredits, findings);
         progress.accept("reading every balance");
         long readPosition = audit.readBalances(current, finalPosition, balances);
         progress.accept("reading the order");
-        FinalOrder order = new FinalOrder(stage, current, genesis.get().header(), check, balances, findings);
+        var chain = new ChainCheck(
+                stage.network(), genesis.get().header(), List.of(check), Optional.of(balances), findings);
+        FinalOrder order = new FinalOrder(stage, connections, current, chain, findings);
         order.followTo(readPosition, history.highestHeight());
-        check.finish(order.position(), outages);
-        balances.finish();
-        return new ShareRecord.Order(order.position(), check.recognised(), order.landmarks());
+        chain.finish(outages);
+        return new ShareRecord.Order(chain.tip().position(), check.recognised(), order.landmarks());
     }
 }

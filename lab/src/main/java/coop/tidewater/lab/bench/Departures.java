@@ -45,7 +45,7 @@ final class Departures implements AutoCloseable {
         operators = new Operators(
                 founder,
                 genesis,
-                network.endpoints().stream().map(Endpoint::forClients).toList());
+                network.endpoints().stream().map(NodeAccess::forClients).toList());
     }
 
     /** The node stops once its removal is certified. If the rules refuse that, as they do among four nodes, it stays. */

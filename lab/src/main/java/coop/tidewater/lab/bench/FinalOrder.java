@@ -1,16 +1,13 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.check.Balances;
+import coop.tidewater.lab.check.ChainCheck;
 import coop.tidewater.lab.check.Findings;
-import coop.tidewater.lab.check.OrderCheck;
-import coop.tidewater.lab.check.Placement;
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.lab.load.Stage;
-import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.load.Connections;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,36 +23,27 @@ final class FinalOrder {
     private static final int FETCHES_AT_ONCE = 16;
 
     private final Stage stage;
+    private final Connections connections;
     private final List<Integer> nodes;
+    private final ChainCheck check;
     private final Findings findings;
-    private final OrderCheck check;
-    private final Balances balances;
     private final Map<Long, String> landmarks = new TreeMap<>();
-    private BlockHeader tip;
     private int turn;
 
-    FinalOrder(
-            Stage stage,
-            List<Integer> nodes,
-            BlockHeader genesis,
-            OrderCheck check,
-            Balances balances,
-            Findings findings) {
+    FinalOrder(Stage stage, Connections connections, List<Integer> nodes, ChainCheck check, Findings findings) {
         this.stage = stage;
+        this.connections = connections;
         this.nodes = nodes;
-        this.tip = genesis;
         this.check = check;
-        this.balances = balances;
         this.findings = findings;
         turn = stage.share().index();
     }
 
     void followTo(long position, long height) {
-        balances.reached(tip.position());
         var asked = new TreeMap<Long, CompletableFuture<Optional<List<Block>>>>();
         int failures = 0;
-        while (tip.position() < position || tip.height() < height) {
-            long next = tip.height() + 1;
+        while (check.tip().position() < position || check.tip().height() < height) {
+            long next = check.tip().height() + 1;
             if (asked.floorKey(next) == null) {
                 asked.put(next, fetch(next));
             }
@@ -66,23 +54,19 @@ final class FinalOrder {
                 findings.add(
                         Promise.P1,
                         "no node gave the block at height %d, so the order from there on is lost"
-                                .formatted(tip.height() + 1));
+                                .formatted(check.tip().height() + 1));
                 return;
             }
             blocks.stream().filter(block -> block.header().height() >= next).forEach(this::follow);
             // An answer's length is not known beforehand, so the stretches overlap a little.
             int stride = Math.max(1, blocks.size() * 3 / 4);
             for (int ahead = 0; ahead < FETCHES_AT_ONCE && !blocks.isEmpty(); ahead++) {
-                long from = tip.height() + 1 + (long) ahead * stride;
+                long from = check.tip().height() + 1 + (long) ahead * stride;
                 if (from <= height && asked.subMap(from - stride + 1, from + 1).isEmpty()) {
                     asked.put(from, fetch(from));
                 }
             }
         }
-    }
-
-    long position() {
-        return tip.position();
     }
 
     Map<Long, String> landmarks() {
@@ -91,34 +75,15 @@ final class FinalOrder {
 
     /** Each from the next node, so that the order that is checked is not just one node's. */
     private CompletableFuture<Optional<List<Block>>> fetch(long height) {
-        return Audit.orEmpty(
-                stage.connections().to(nodes.get(turn++ % nodes.size())).blocks(height));
+        return NodeAudit.orEmpty(
+                connections.to(nodes.get(turn++ % nodes.size())).blocks(height));
     }
 
     private void follow(Block block) {
         BlockHeader header = block.header();
-        List<BlockBody.Entry> entries = BlockBody.of(block).entries();
-        if (!header.previous().equals(tip.hash(stage.network()))
-                || header.position() != tip.position() + entries.size()) {
-            findings.add(
-                    Promise.P2,
-                    "the block at height %d does not follow from the one before".formatted(header.height()));
-        }
-        long position = tip.position();
-        for (BlockBody.Entry entry : entries) {
-            position++;
-            check.action(entry.action().id(), Placement.of(position, entry.outcome()));
-            if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Transfer transfer) {
-                balances.transferred(
-                        (int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position);
-            }
-        }
-        tip = header;
-        Hash hash = header.hash(stage.network());
-        check.block(header.height(), hash);
-        balances.reached(header.position());
+        check.follow(header, BlockBody.of(block));
         if (header.height() % LANDMARK_SPACING == 0) {
-            landmarks.put(header.height(), hash.toString());
+            landmarks.put(header.height(), header.hash(stage.network()).toString());
         }
     }
 }

@@ -4,9 +4,10 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.check.Findings;
-import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.crowd.ClientOption;
+import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.lab.load.Share;
 import coop.tidewater.lab.report.Json;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.Fault;
@@ -37,6 +38,9 @@ final class FleetDriveCommand implements Callable<Integer> {
 
     @Mixin
     private PlanOptions planOptions;
+
+    @Mixin
+    private ClientOption client;
 
     @Mixin
     private Hosts hosts;
@@ -71,13 +75,13 @@ final class FleetDriveCommand implements Callable<Integer> {
         requireSupported(plan);
         Output.requireWritable(recordFile);
         plan.cast().deriveKeys(share);
-        List<Endpoint> endpoints = new ArrayList<>();
+        List<NodeAccess> endpoints = new ArrayList<>();
         for (int node = 0; node < plan.nodes(); node++) {
-            endpoints.add(Endpoint.remote(hosts.api(node)));
+            endpoints.add(NodeAccess.remote(hosts.api(node)));
         }
         Consumer<String> say = System.err::println;
-        try (var clients =
-                new ClientMachine(plan, share, askForNetwork(endpoints, clock), endpoints, new Findings(), say)) {
+        try (var clients = new ClientMachine(
+                plan, share, client.kind(), askForNetwork(endpoints, clock), endpoints, new Findings(), say)) {
             List<Integer> unready = clients.awaitNodes(() -> clock.seconds() > -COUNTDOWN_SECONDS);
             System.err.printf(
                     "ready %.1f s before the start; nodes that do not serve: %s%n", -clock.seconds(), unready);
@@ -94,12 +98,12 @@ final class FleetDriveCommand implements Callable<Integer> {
      * Takes one node's word for the network's id, which saves founding it here. Every other node then has to prove that it is in
      * the same network, and merging compares the shares.
      */
-    private static Hash askForNetwork(List<Endpoint> endpoints, RunClock clock) throws InterruptedException {
+    private static Hash askForNetwork(List<NodeAccess> endpoints, RunClock clock) throws InterruptedException {
         try (Transport transport = new Transport(1)) {
             for (int turn = 0; clock.seconds() < 0; turn++) {
                 try (NodeClient node = transport.connect(
                         endpoints.get(turn % endpoints.size()).forClients(), new Verifier(Hash.ZERO))) {
-                    var status = Audit.orEmpty(node.status()).join();
+                    var status = NodeAudit.orEmpty(node.status()).join();
                     if (status.isPresent()) {
                         return status.get().network();
                     }

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.load.Share;
+import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.report.Json;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
@@ -46,8 +46,9 @@ final class FleetMergeCommand implements Callable<Integer> {
             ShareRecord record = read(file);
             records.add(record);
             if (!record.plan().equals(plan.networkName())
+                    || record.client() != records.getFirst().client()
                     || !record.network().equals(records.getFirst().network())) {
-                throw new WorkloadException(file + " is from another workload, scaling or network");
+                throw new WorkloadException(file + " is from another workload, scaling, client or network");
             }
         }
         List<Share> shares = records.stream()

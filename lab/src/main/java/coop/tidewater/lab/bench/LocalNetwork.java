@@ -32,7 +32,7 @@ final class LocalNetwork implements AutoCloseable {
     private final Scratch scratch;
     private final Proxy proxy;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
-    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<NodeAccess> endpoints = new ArrayList<>();
     private final Thread onInterrupt = new Thread(this::stop, "stop nodes");
     private Optional<PlayedNodes> played = Optional.empty();
 
@@ -78,7 +78,7 @@ final class LocalNetwork implements AutoCloseable {
                 nodes.getLast().noteSyncs(shim);
             }
             boolean isSlowed = suffers(node, Fault.Slow.class);
-            endpoints.add(new Endpoint(
+            endpoints.add(new NodeAccess(
                     isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(),
                     Optional.of(api),
                     proxy.linkOf(node)));
@@ -86,7 +86,7 @@ final class LocalNetwork implements AutoCloseable {
         if (!toPlay.isEmpty()) {
             var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);
             played = Optional.of(others);
-            toPlay.forEach(config -> endpoints.add(Endpoint.played(others.doorOf(config.id()))));
+            toPlay.forEach(config -> endpoints.add(NodeAccess.played(others.doorOf(config.id()))));
         }
         return genesis;
     }
@@ -102,7 +102,7 @@ final class LocalNetwork implements AutoCloseable {
         return played;
     }
 
-    List<Endpoint> endpoints() {
+    List<NodeAccess> endpoints() {
         return endpoints;
     }
 

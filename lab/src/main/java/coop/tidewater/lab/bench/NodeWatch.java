@@ -1,7 +1,7 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.check.NodeCheck;
-import coop.tidewater.lab.load.Performance;
+import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.report.Usage;

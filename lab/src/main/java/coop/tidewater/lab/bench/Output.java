@@ -50,6 +50,7 @@ final class Output {
         options.put("rate_factor", plan.scaling().rateFactor());
         options.put("member_factor", plan.scaling().memberFactor());
         options.put("time_factor", plan.scaling().timeFactor());
+        options.put("client", records.getFirst().client().toString());
         options.put("state_gb", plan.workload().stateGigabytes());
         options.put(
                 "requests_share_a_message_within_ms",

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.load.Cast;
-import coop.tidewater.lab.workload.Draws;
+import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
@@ -13,8 +12,6 @@ import java.nio.charset.StandardCharsets;
 record Plan(Scaling scaling, Cast cast, FaultPlan faults) {
     static Plan of(Workload unscaled, Scaling scaling, int nodes) {
         Population population = new Population(scaling.apply(unscaled), nodes);
-        // Traffic that cannot be drawn is an error now, not minutes into the run.
-        population.workload().phases().forEach(phase -> new Draws(population, phase.traffic()));
         return new Plan(scaling, new Cast(population), FaultPlan.of(population));
     }
 

@@ -5,9 +5,9 @@
  * What to run     Plan, PlanOptions, NodeOptions, Founder, Output
  * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, Ports, Scratch, Shell
  * Many machines   FleetCommand and its subcommands, Hosts
- * The clients     ClientMachine, Endpoint, Meter
+ * The clients     ClientMachine, NodeAccess, Meter
  * The faults      Timeline, Saboteur, Part, Departures, Operators
- * The checks      Audit, FinalOrder
+ * The checks      NodeAudit, FinalOrder
  * </pre>
  */
 package coop.tidewater.lab.bench;

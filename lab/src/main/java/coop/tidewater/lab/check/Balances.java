@@ -3,6 +3,8 @@ package coop.tidewater.lab.check;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Every account's balance, worked out from the founding and the order's successful transfers alone. That conserves
@@ -23,6 +25,10 @@ public final class Balances {
         provedCredits = new long[founding.length];
         provedPosition = new long[founding.length];
         Arrays.fill(provedPosition, UNREAD);
+    }
+
+    public static Balances of(int accounts, IntToLongFunction founding, Findings findings) {
+        return new Balances(IntStream.range(0, accounts).mapToLong(founding).toArray(), findings);
     }
 
     public void proved(int account, long balance, long position) {

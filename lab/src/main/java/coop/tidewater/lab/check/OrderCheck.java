@@ -56,8 +56,12 @@ public final class OrderCheck {
         for (int entry = ordered.nextClearBit(0); entry < history.size(); entry = ordered.nextClearBit(entry + 1)) {
             checkAbsent(entry);
         }
-        history.races().forEach(this::checkRace);
         outages.forEach(this::checkOutage);
+    }
+
+    /** Once the whole order has been through. */
+    public void checkRaces() {
+        history.races().forEach(this::checkRace);
     }
 
     private void place(int entry, Placement placement) {

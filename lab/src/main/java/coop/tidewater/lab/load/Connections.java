@@ -1,12 +1,11 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.client.NodeClient;
-import coop.tidewater.client.Transport;
-import coop.tidewater.client.Verifier;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -21,7 +20,8 @@ public final class Connections {
     private final List<List<NodeClient>> byNode;
     private final IntPredicate isPlayed;
 
-    public Connections(Transport transport, Verifier verifier, List<InetSocketAddress> nodes, IntPredicate isPlayed) {
+    public Connections(
+            Function<InetSocketAddress, NodeClient> connect, List<InetSocketAddress> nodes, IntPredicate isPlayed) {
         this.isPlayed = isPlayed;
         int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
         // Played nodes share addresses, and so connections.
@@ -29,14 +29,10 @@ public final class Connections {
         byNode = nodes.stream()
                 .map(address -> byAddress.computeIfAbsent(
                         address,
-                        _ -> Stream.generate(() -> transport.connect(address, verifier))
+                        _ -> Stream.generate(() -> connect.apply(address))
                                 .limit(each)
                                 .toList()))
                 .toList();
-    }
-
-    public int nodes() {
-        return byNode.size();
     }
 
     public boolean isPlayed(int node) {

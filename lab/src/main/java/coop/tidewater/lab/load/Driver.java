@@ -1,7 +1,14 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Probe;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.crowd.Tally;
+import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,19 +30,25 @@ public final class Driver implements AutoCloseable {
     private static final double PROGRESS_PERIOD_SECONDS = 10;
     private static final int MAX_SIGNERS = 4;
 
+    private record FaultProbe(int fault, Probe probe) {
+        Performance.Comeback comeback() {
+            return new Performance.Comeback(fault, probe.node(), probe.servedSeconds());
+        }
+    }
+
     private final Stage stage;
     private final History history;
-    private final Tally tally;
+    private final Connections connections;
     private final ExecutorService signers = Executors.newFixedThreadPool(
             Math.min(MAX_SIGNERS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("signer-", 0).daemon().factory());
     private final Prompter prompter;
 
-    public Driver(Stage stage, History history) {
+    public Driver(Stage stage, Connections connections, History history) {
         this.stage = stage;
         this.history = history;
-        tally = Tally.empty(stage.workload());
-        prompter = new Prompter(stage.cast(), stage.network(), stage.share(), signers);
+        this.connections = connections;
+        prompter = new Prompter(stage, signers);
     }
 
     public void awaitHeadStart() throws InterruptedException {
@@ -43,18 +56,13 @@ public final class Driver implements AutoCloseable {
     }
 
     /** @param onServed told of each node as it serves again after a fault */
-    public Performance run(RunClock clock, IntConsumer onServed, Consumer<String> progress)
+    public Performance run(FaultPlan faults, RunClock clock, IntConsumer onServed, Consumer<String> progress)
             throws InterruptedException {
         Workload workload = stage.workload();
-        Loop loop = new Loop(clock);
-        Recorder recorder = new Recorder(stage, loop, tally, history);
-        Errands errands = new Errands(stage, loop, tally);
-        Crowd crowd = new Crowd(stage, loop, recorder, errands, tally);
-        List<PayRun> payRuns = payRuns(loop, recorder, errands);
-        List<Probe> probes = probes(loop, recorder, onServed);
-        payRuns.forEach(PayRun::schedule);
-        probes.forEach(Probe::schedule);
-        reportProgress(loop, PROGRESS_PERIOD_SECONDS, progress);
+        Loop loop = new Loop(clock, signers);
+        Clients clients = new Clients(stage, loop, new SocketNodes(connections, loop), history);
+        List<FaultProbe> probes = probes(faults, clients, onServed);
+        reportProgress(loop, clients.tally(), PROGRESS_PERIOD_SECONDS, progress);
 
         double loadEnd = workload.seconds();
         double drainEnd = loadEnd + workload.longestGiveUpSeconds();
@@ -63,12 +71,11 @@ public final class Driver implements AutoCloseable {
         boolean isOver = false;
         while (!isOver) {
             double now = clock.seconds();
-            prompter.prompt(now, crowd::perform);
+            prompter.prompt(now, clients::perform);
             if (loop.turn()) {
-                boolean isDrained = now > drainEnd
-                        || (errands.areAllOver() && payRuns.stream().allMatch(PayRun::isOver));
+                boolean isDrained = now > drainEnd || clients.areDone();
                 boolean areAllBack = now > faultsEnd + COMEBACK_PATIENCE_SECONDS
-                        || probes.stream().allMatch(Probe::isOver);
+                        || probes.stream().allMatch(each -> each.probe().isOver());
                 isOver = prompter.isFinished() && now > Math.max(loadEnd, faultsEnd) && isDrained && areAllBack;
                 LockSupport.parkNanos(TURN.toNanos());
             }
@@ -77,9 +84,9 @@ public final class Driver implements AutoCloseable {
             }
         }
         return new Performance(
-                tally,
-                payRuns.stream().map(PayRun::payout).toList(),
-                probes.stream().map(Probe::comeback).toList(),
+                clients.tally(),
+                clients.payouts(),
+                probes.stream().map(FaultProbe::comeback).toList(),
                 clock.seconds());
     }
 
@@ -89,45 +96,31 @@ public final class Driver implements AutoCloseable {
         signers.shutdownNow();
     }
 
-    private List<PayRun> payRuns(Loop loop, Recorder recorder, Errands errands) {
-        List<PayRun> payRuns = new ArrayList<>();
-        List<Workload.Batch> batches = stage.workload().batches();
-        for (int batch = 0; batch < batches.size(); batch++) {
-            for (int coop = batches.get(batch).firstCoop();
-                    coop <= batches.get(batch).lastCoop();
-                    coop++) {
-                if (stage.share()
-                        .owns(stage.cast().homeOf(stage.cast().population().treasuryOf(coop)))) {
-                    payRuns.add(new PayRun(stage, loop, recorder, errands, signers, batch, coop));
-                }
-            }
-        }
-        return payRuns;
-    }
-
-    private List<Probe> probes(Loop loop, Recorder recorder, IntConsumer onServed) {
-        List<Probe> probes = new ArrayList<>();
-        for (int fault = 0; fault < stage.faults().strikes().size(); fault++) {
-            for (int node : stage.faults().strikes().get(fault).nodes()) {
-                if (stage.share().owns(node) && stage.faults().isHonest(node)) {
-                    probes.add(new Probe(stage, loop, recorder, fault, node, onServed));
+    private List<FaultProbe> probes(FaultPlan faults, Clients clients, IntConsumer onServed) {
+        List<FaultProbe> probes = new ArrayList<>();
+        for (int fault = 0; fault < faults.strikes().size(); fault++) {
+            FaultPlan.Strike strike = faults.strikes().get(fault);
+            for (int node : strike.nodes()) {
+                if (stage.share().owns(node) && faults.isHonest(node)) {
+                    probes.add(new FaultProbe(
+                            fault, clients.probe(node, strike.fault().endSeconds(), () -> onServed.accept(node))));
                 }
             }
         }
         return probes;
     }
 
-    private void reportProgress(Loop loop, double seconds, Consumer<String> progress) {
+    private void reportProgress(Loop loop, Tally tally, double seconds, Consumer<String> progress) {
         loop.at(seconds, () -> {
             Waits waits = Waits.sum(tally.byPhase());
             progress.accept("%.0f s: %,d receipted, %,d given up, %,d retries; p99 so far %.0f ms"
                     .formatted(
                             seconds,
-                            waits.count() - waits.givenUp(),
+                            waits.answered(),
                             waits.givenUp(),
                             tally.counts().getOrDefault("retries", 0L),
                             waits.millisAt(99)));
-            reportProgress(loop, seconds + PROGRESS_PERIOD_SECONDS, progress);
+            reportProgress(loop, tally, seconds + PROGRESS_PERIOD_SECONDS, progress);
         });
     }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.lab.crowd.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -7,9 +8,11 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The one thread on which all of a share's clients live, so that none of their state needs a lock. */
-final class Loop implements Executor {
+final class Loop implements Timers, Executor {
     /** Timers are rounded up to a tick, and share it: a heap of the peak's 200,000 took over a quarter of this thread. */
     private static final int TICKS_PER_SECOND = 10_000;
 
@@ -17,14 +20,17 @@ final class Loop implements Executor {
     private static final int MAX_TASKS_PER_TURN = 4096;
 
     private final RunClock clock;
+    private final Executor workers;
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
     private final NavigableMap<Long, List<Runnable>> timersByTick = new TreeMap<>();
 
-    Loop(RunClock clock) {
+    Loop(RunClock clock, Executor workers) {
+        this.workers = workers;
         this.clock = clock;
     }
 
-    double seconds() {
+    @Override
+    public double seconds() {
         return clock.seconds();
     }
 
@@ -34,8 +40,17 @@ final class Loop implements Executor {
         inbox.add(task);
     }
 
+    @Override
+    public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        workers.execute(() -> {
+            T result = work.get();
+            execute(() -> then.accept(result));
+        });
+    }
+
     /** From the loop's own thread. */
-    void at(double seconds, Runnable task) {
+    @Override
+    public void at(double seconds, Runnable task) {
         timersByTick
                 .computeIfAbsent((long) (seconds * TICKS_PER_SECOND) + 1, _ -> new ArrayList<>())
                 .add(task);

@@ -1,6 +1,8 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.lab.crowd.Cue;
+import coop.tidewater.lab.crowd.Script;
+import coop.tidewater.lab.crowd.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,12 +27,17 @@ final class Prompter implements AutoCloseable {
     private final CompletableFuture<Void> written;
     private final Thread writer;
 
-    Prompter(Cast cast, Hash network, Share share, Executor signers) {
+    Prompter(Stage stage, Executor signers) {
         this.signers = signers;
         written = new CompletableFuture<>();
         writer = Thread.ofPlatform().name("script").daemon().start(() -> {
             try {
-                new Script(cast, network, share, this::add).write();
+                var script = new Script(stage, stage.cast().drawOldPosts(_ -> {}), unsigned::add);
+                while (script.drawNext()) {
+                    if (unsigned.size() >= PAGE_CUES) {
+                        turnPage();
+                    }
+                }
                 turnPage();
                 written.complete(null);
             } catch (RuntimeException failure) {
@@ -76,13 +83,6 @@ final class Prompter implements AutoCloseable {
     private boolean takePage() {
         CompletableFuture<List<Cue>> next = pages.peek();
         return next != null && next.isDone() && page.addAll(pages.remove().join());
-    }
-
-    private void add(Supplier<Cue> cue) {
-        unsigned.add(cue);
-        if (unsigned.size() == PAGE_CUES) {
-            turnPage();
-        }
     }
 
     private void turnPage() {

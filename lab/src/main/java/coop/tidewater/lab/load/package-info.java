@@ -1,11 +1,9 @@
 /**
- * The load generator: it plays a workload against running nodes, open loop. Start at {@link Driver}.
+ * The load generator: it gives the clients of {@code lab.crowd} real time, threads and sockets. Start at {@link Driver}.
  *
  * <pre>
- * What is played    Stage, Cast, Share
- * What falls due    Script, Cue, Prompter, RunClock, Loop
- * The clients       Crowd, PayRun, Window, Probe, Errands, Connections
- * What came of it   Recorder, Reservoir, Tally, Waits, Performance
+ * Time      RunClock, Loop, Prompter
+ * Sockets   Connections, SocketNodes
  * </pre>
  */
 package coop.tidewater.lab.load;

@@ -2,7 +2,7 @@ package coop.tidewater.lab.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import coop.tidewater.lab.check.Violation;
-import coop.tidewater.lab.load.Waits;
+import coop.tidewater.lab.crowd.Waits;
 import java.util.List;
 import java.util.Map;
 

@@ -3,9 +3,9 @@ package coop.tidewater.lab.report;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
-import coop.tidewater.lab.load.Performance.Payout;
-import coop.tidewater.lab.load.Tally;
-import coop.tidewater.lab.load.Waits;
+import coop.tidewater.lab.crowd.Performance.Payout;
+import coop.tidewater.lab.crowd.Tally;
+import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.report.Report.Percentiles;
 import coop.tidewater.lab.report.Report.Spread;
 import coop.tidewater.lab.report.ShareRecord.Recovery;
@@ -50,7 +50,7 @@ public final class Reporter {
                 options,
                 commit,
                 waits.count(),
-                waits.count() - waits.givenUp(),
+                waits.answered(),
                 waits.givenUp(),
                 tally.counts().getOrDefault(Tally.REFUSED_FOR_QUOTA, 0L),
                 Percentiles.of(waits),
@@ -59,10 +59,7 @@ public final class Reporter {
                         .toList(),
                 Percentiles.of(tally.healthyEntry()),
                 Percentiles.of(tally.sparedEntry()),
-                tally.byCoop().stream()
-                        .mapToDouble(coop -> coop.millisAt(99))
-                        .max()
-                        .orElse(0),
+                tally.worstCoopP99Millis(),
                 Percentiles.of(reads),
                 reads.count(),
                 reads.givenUp(),

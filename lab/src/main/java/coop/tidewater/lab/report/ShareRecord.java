@@ -1,9 +1,10 @@
 package coop.tidewater.lab.report;
 
 import coop.tidewater.lab.check.Violation;
-import coop.tidewater.lab.load.Performance.Payout;
-import coop.tidewater.lab.load.Share;
-import coop.tidewater.lab.load.Tally;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.crowd.Performance.Payout;
+import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.crowd.Tally;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,7 @@ public record ShareRecord(
         String plan,
         String network,
         Share share,
+        ClientKind client,
         Tally tally,
         List<Payout> payouts,
         List<Recovery> recoveries,

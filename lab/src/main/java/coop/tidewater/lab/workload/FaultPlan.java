@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which nodes each of a workload's faults hits. {@code strikes} is in the order of the workload's list. */
-public record FaultPlan(List<Strike> strikes) {
+public record FaultPlan(List<Strike> strikes) implements NodeHealth {
 
     /** A fault and its nodes, in rising order. They are fewer than {@code wanted} if the count was cut. */
     public record Strike(Fault fault, List<Integer> nodes, int wanted) {
@@ -43,6 +43,7 @@ public record FaultPlan(List<Strike> strikes) {
         return new FaultPlan(List.of(strikes));
     }
 
+    @Override
     public boolean isUnderFault(int node, double seconds) {
         for (Strike strike : strikes) {
             if (strike.fault().isInForce(seconds) && strike.nodes().contains(node)) {
@@ -52,7 +53,7 @@ public record FaultPlan(List<Strike> strikes) {
         return false;
     }
 
-    /** Whether no fault of the run hits it. */
+    @Override
     public boolean isSpared(int node) {
         for (Strike strike : strikes) {
             if (strike.nodes().contains(node)) {
@@ -62,6 +63,7 @@ public record FaultPlan(List<Strike> strikes) {
         return true;
     }
 
+    @Override
     public boolean isHonest(int node) {
         return strikes.stream()
                 .noneMatch(strike -> strike.fault().lies() && strike.nodes().contains(node));

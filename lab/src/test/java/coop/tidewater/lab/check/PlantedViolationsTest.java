@@ -132,6 +132,7 @@ class PlantedViolationsTest {
         OrderCheck check = new OrderCheck(history, findings);
         check.action(id("left"), new Placement(1, 0, false));
         check.finish(1, List.of());
+        check.checkRaces();
         assertBroken(Promise.P3);
     }
 
@@ -200,6 +201,7 @@ class PlantedViolationsTest {
             check.action(id(names[index]), at(index + 1));
         }
         check.finish(names.length, List.of(OUTAGE));
+        check.checkRaces();
         return check;
     }
 

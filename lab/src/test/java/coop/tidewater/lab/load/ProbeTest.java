@@ -6,6 +6,14 @@ import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.crowd.ActionSigner;
+import coop.tidewater.lab.crowd.Cast;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Probe;
+import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.crowd.Variation;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
@@ -60,22 +68,29 @@ class ProbeTest {
         try (var node = new SkippingNode();
                 var transport = new Transport(1)) {
             Hash network = node.ledger.genesis().hash();
-            var connections =
-                    new Connections(transport, new Verifier(network), List.of(node.api.address()), _ -> false);
-            var stage = new Stage(CAST, FaultPlan.of(CAST.population()), Share.WHOLE, network, connections);
-            var loop = new Loop(RunClock.startingAt(Instant.now().minusSeconds((long) WORKLOAD.seconds())));
-            var recorder = new Recorder(stage, loop, Tally.empty(WORKLOAD), new History(findings));
+            var verifier = new Verifier(network);
+            var connections = new Connections(
+                    address -> transport.connect(address, verifier), List.of(node.api.address()), _ -> false);
+            var stage = new Stage(
+                    CAST,
+                    FaultPlan.of(CAST.population()),
+                    Share.WHOLE,
+                    network,
+                    ActionSigner.of(CAST, network),
+                    Variation.of(ClientKind.FIXED));
+            var loop = new Loop(RunClock.startingAt(Instant.now()), Runnable::run);
+            var history = new History(findings);
+            var clients = new Clients(stage, loop, new SocketNodes(connections, loop), history);
 
             // The probes of one node after two faults share an account, so they must not share numbers.
             for (int fault = 0; fault < 2; fault++) {
-                var probe = new Probe(stage, loop, recorder, fault, 0, served::add);
-                probe.schedule();
+                Probe probe = clients.probe(0, 0, () -> served.add(0));
                 while (!probe.isOver()) {
                     loop.turn();
                     Thread.sleep(1);
                 }
-                assertThat(recorder.highestPosition()).isEqualTo(SKIPPED_POSITIONS + fault + 1);
-                assertThat(probe.comeback().servedSeconds()).isPresent();
+                assertThat(history.highestPosition()).isEqualTo(SKIPPED_POSITIONS + fault + 1);
+                assertThat(probe.servedSeconds()).isPresent();
             }
         }
         assertThat(served).containsExactly(0, 0);

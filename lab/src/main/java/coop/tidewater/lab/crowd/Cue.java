@@ -1,10 +1,10 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.proof.Query;
 
 /** Something that a client is due to do. */
-sealed interface Cue {
+public sealed interface Cue {
     Due due();
 
     /** A moment of the run, and the phase that it falls in. */

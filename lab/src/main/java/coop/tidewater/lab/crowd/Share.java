@@ -1,4 +1,4 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import coop.tidewater.lab.workload.WorkloadException;
 

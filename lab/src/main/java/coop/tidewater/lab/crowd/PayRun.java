@@ -1,14 +1,11 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
-import coop.tidewater.lab.check.History.Nature;
-import coop.tidewater.lab.load.Errands.Errand;
-import coop.tidewater.lab.load.Recorder.Sent;
+import coop.tidewater.client.failover.Failover;
+import coop.tidewater.lab.crowd.Recorder.Sent;
 import coop.tidewater.lab.workload.Traffic.Retry;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** One treasury's part of a batch: it pays each of its members once, through its home node. */
@@ -19,10 +16,9 @@ final class PayRun {
     private static final double TOP_UP_DELAY_SECONDS = 0.002;
 
     private final Stage stage;
-    private final Loop loop;
+    private final Timers timers;
     private final Recorder recorder;
     private final Errands errands;
-    private final Executor signers;
     private final int batch;
     private final double atSeconds;
     private final int treasury;
@@ -35,12 +31,11 @@ final class PayRun {
     private double lastReceiptSeconds;
     private boolean isTopUpDue;
 
-    PayRun(Stage stage, Loop loop, Recorder recorder, Errands errands, Executor signers, int batch, int coop) {
+    PayRun(Stage stage, Timers timers, Recorder recorder, Errands errands, int batch, int coop) {
         this.stage = stage;
-        this.loop = loop;
+        this.timers = timers;
         this.recorder = recorder;
         this.errands = errands;
-        this.signers = signers;
         this.batch = batch;
         Workload workload = stage.workload();
         atSeconds = workload.batches().get(batch).atSeconds();
@@ -52,7 +47,7 @@ final class PayRun {
     }
 
     void schedule() {
-        loop.at(atSeconds, this::topUp);
+        timers.at(atSeconds, this::topUp);
     }
 
     boolean isOver() {
@@ -68,61 +63,59 @@ final class PayRun {
         int first = started;
         int end = Math.clamp((long) paid + givenUp + window.size(), first, payees.length);
         started = end;
-        signers.execute(() -> {
-            List<Action> transfers =
-                    IntStream.range(first, end).mapToObj(this::sign).toList();
-            loop.execute(() -> transfers.forEach(this::send));
-        });
+        timers.compute(
+                () -> IntStream.range(first, end).mapToObj(this::sign).toList(),
+                transfers -> transfers.forEach(this::send));
     }
 
     private Action sign(int index) {
         long number = (batch + 1) * NUMBERS_PER_BATCH + index;
-        return Action.sign(
-                stage.network(),
-                treasury,
-                stage.cast().key(treasury),
-                number,
-                new Operation.Transfer(payees[index], 1));
+        return stage.signer().sign(treasury, number, new Operation.Transfer(payees[index], 1));
     }
 
     private void send(Action transfer) {
-        double sentSeconds = loop.seconds();
-        Sent sent = recorder.enter(transfer, Nature.MUST_SUCCEED);
-        errands.start(sentSeconds, retry, stage.cast().population().homeOf(treasury), new Errands.Task() {
-            @Override
-            public void attempt(int node, Errand errand) {
-                recorder.submit(
-                        sent,
-                        node,
-                        errand.isRetrying(),
-                        answer -> {
-                            if (errand.finish(answer.seconds())) {
-                                paid++;
-                                lastReceiptSeconds = Math.max(lastReceiptSeconds, answer.seconds());
-                                window.grow();
-                                topUpSoon();
-                            }
-                        },
-                        _ -> window.shrink(sentSeconds, loop.seconds()));
-            }
+        double sentSeconds = timers.seconds();
+        Sent sent = recorder.enter(transfer, stage.cast().natureOf(transfer.operation()));
+        errands.start(
+                treasury, Failover.Kind.ACTION, sentSeconds, retry, stage.cast().homeOf(treasury), new Errand.Task() {
+                    @Override
+                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                        recorder.submit(sent, isRepeat, node, listener);
+                    }
 
-            @Override
-            public void timedOut() {
-                window.shrink(sentSeconds, loop.seconds());
-            }
+                    @Override
+                    public void answered(Reply.Answered answer, int node, double seconds) {
+                        paid++;
+                        lastReceiptSeconds = Math.max(lastReceiptSeconds, seconds);
+                        window.grow();
+                        topUpSoon();
+                    }
 
-            @Override
-            public void gaveUp() {
-                givenUp++;
-                topUpSoon();
-            }
-        });
+                    @Override
+                    public void failed() {
+                        window.shrink(sentSeconds, timers.seconds());
+                    }
+
+                    /** The library hedges early, which is not yet a timeout. */
+                    @Override
+                    public void retrying() {
+                        if (timers.seconds() >= sentSeconds + retry.afterSeconds()) {
+                            failed();
+                        }
+                    }
+
+                    @Override
+                    public void gaveUp(String countName) {
+                        givenUp++;
+                        topUpSoon();
+                    }
+                });
     }
 
     private void topUpSoon() {
         if (!isTopUpDue) {
             isTopUpDue = true;
-            loop.at(loop.seconds() + TOP_UP_DELAY_SECONDS, this::topUp);
+            timers.at(timers.seconds() + TOP_UP_DELAY_SECONDS, this::topUp);
         }
     }
 }

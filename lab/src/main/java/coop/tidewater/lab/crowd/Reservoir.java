@@ -1,4 +1,4 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,11 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import coop.tidewater.lab.workload.Workload;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +14,8 @@ import java.util.stream.Stream;
  * @param byPhase the waits of the mix's actions, by the phase in which they were due
  * @param receiptsByPhase how many of their receipts arrived during each phase
  * @param sparedEntry of the actions first sent to a node that no fault ever hits: a healthy one may still be catching up
+ * @param watchedEntry of those first sent to the {@linkplain Variation#watchedNode watched node}
+ * @param bySecond by the whole second in which they were due
  * @param lateness how long after its due time the generator itself sent each request
  * @param counts hostile items sent, retries, and each kind of problem that came back
  */
@@ -21,6 +25,8 @@ public record Tally(
         List<Waits> byCoop,
         Waits healthyEntry,
         Waits sparedEntry,
+        Waits watchedEntry,
+        List<Waits> bySecond,
         List<Waits> readsByPhase,
         Waits lateness,
         Map<String, Long> counts) {
@@ -35,28 +41,41 @@ public record Tally(
                 several(workload.coops()),
                 new Waits(),
                 new Waits(),
+                new Waits(),
+                several((int) workload.seconds() + 1),
                 several(phases),
                 new Waits(),
                 new TreeMap<>());
     }
 
     public void add(Tally other) {
-        for (int phase = 0; phase < byPhase.size(); phase++) {
-            byPhase.get(phase).add(other.byPhase.get(phase));
-            readsByPhase.get(phase).add(other.readsByPhase.get(phase));
-            receiptsByPhase[phase] += other.receiptsByPhase[phase];
-        }
-        for (int coop = 0; coop < byCoop.size(); coop++) {
-            byCoop.get(coop).add(other.byCoop.get(coop));
-        }
+        addEach(byPhase, other.byPhase);
+        addEach(readsByPhase, other.readsByPhase);
+        addEach(byCoop, other.byCoop);
+        addEach(bySecond, other.bySecond);
+        Arrays.setAll(receiptsByPhase, phase -> receiptsByPhase[phase] + other.receiptsByPhase[phase]);
+        watchedEntry.add(other.watchedEntry);
         healthyEntry.add(other.healthyEntry);
         sparedEntry.add(other.sparedEntry);
         lateness.add(other.lateness);
         other.counts.forEach((what, count) -> counts.merge(what, count, Long::sum));
     }
 
+    public double worstCoopP99Millis() {
+        return byCoop.stream().mapToDouble(coop -> coop.millisAt(99)).max().orElse(0);
+    }
+
+    /** Of the mix's actions so far. */
+    public long receipts() {
+        return byPhase.stream().mapToLong(Waits::answered).sum();
+    }
+
     void count(String what) {
         counts.merge(what, 1L, Long::sum);
+    }
+
+    private static void addEach(List<Waits> sums, List<Waits> more) {
+        IntStream.range(0, sums.size()).forEach(index -> sums.get(index).add(more.get(index)));
     }
 
     private static List<Waits> several(int count) {

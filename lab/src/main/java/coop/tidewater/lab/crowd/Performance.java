@@ -1,4 +1,4 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import java.util.List;
 import java.util.OptionalDouble;

@@ -6,7 +6,8 @@ import coop.tidewater.lab.check.Balances;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.lab.load.Stage;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.load.Connections;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Questions the honest nodes once the load has drained: where they stand, their state hashes, and every balance. */
-final class Audit {
+final class NodeAudit {
     /** A node that is behind is waited for as long as it comes closer this often. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -30,10 +31,12 @@ final class Audit {
     private static final int MAX_ATTEMPTS = 8;
 
     private final Stage stage;
+    private final Connections connections;
     private final Findings findings;
     private final NodeCheck nodeCheck;
 
-    Audit(Stage stage, Findings findings) {
+    NodeAudit(Stage stage, Connections connections, Findings findings) {
+        this.connections = connections;
         this.stage = stage;
         this.findings = findings;
         nodeCheck = new NodeCheck(findings);
@@ -147,12 +150,12 @@ final class Audit {
 
     private List<Integer> honestNodes() {
         return IntStream.range(0, stage.nodes())
-                .filter(stage.faults()::isHonest)
+                .filter(stage.health()::isHonest)
                 .boxed()
                 .toList();
     }
 
     private NodeClient client(int node) {
-        return stage.connections().to(node);
+        return connections.to(node);
     }
 }

@@ -1,14 +1,20 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
+import coop.tidewater.lab.check.History;
 import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Population;
+import coop.tidewater.lab.workload.Traffic;
 import coop.tidewater.lab.workload.Traffic.Hostile;
 import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -34,12 +40,25 @@ public final class Cast {
     private static final double BYTES_PER_GIGABYTE = 1e9;
 
     private final Population population;
+    private final long peoplesCredits;
+    private final List<Draws> draws;
     private final int doubleSpends;
     private final int roleRaces;
     private final AtomicReferenceArray<@Nullable SigningKey> keys;
 
     public Cast(Population population) {
+        this(population, Population.STARTING_CREDITS);
+    }
+
+    /** @param peoplesCredits what each member and treasury starts with */
+    public Cast(Population population, long peoplesCredits) {
         this.population = population;
+        this.peoplesCredits = peoplesCredits;
+        // Made now, so that traffic that cannot be drawn is an error now, and not minutes into the run.
+        Map<Traffic, Draws> byTraffic = new HashMap<>();
+        draws = workload().phases().stream()
+                .map(phase -> byTraffic.computeIfAbsent(phase.traffic(), traffic -> new Draws(population, traffic)))
+                .toList();
         doubleSpends = mostTriggered(Hostile::doubleSpend);
         roleRaces = mostTriggered(Hostile::roleRace);
         keys = new AtomicReferenceArray<>(accounts());
@@ -105,10 +124,25 @@ public final class Cast {
     }
 
     public long startingCredits(int account) {
+        if (account < population.people()) {
+            return peoplesCredits;
+        }
         if (account >= honestAccounts()) {
             return 0;
         }
-        return account >= spender(0) && account < spender(doubleSpends) ? 1 : Population.STARTING_CREDITS;
+        return account < spender(doubleSpends) ? 1 : Population.STARTING_CREDITS;
+    }
+
+    /** What the rules must make of an honest person's action. */
+    History.Nature natureOf(Operation operation) {
+        boolean mayBeRejected = operation instanceof Operation.Join
+                || operation instanceof Operation.Erase
+                || (operation instanceof Operation.Transfer && peoplesCredits < Population.STARTING_CREDITS);
+        return mayBeRejected ? History.Nature.MAY_BE_REJECTED : History.Nature.MUST_SUCCEED;
+    }
+
+    Draws draws(int phase) {
+        return draws.get(phase);
     }
 
     public SigningKey key(int account) {
@@ -140,11 +174,11 @@ public final class Cast {
 
     /** Draws the preloaded posts, the same every time, and says how many there are. */
     public long drawOldPosts(Consumer<Intent.Post> each) {
-        Draws draws = new Draws(population, workload().traffic());
+        Draws posts = new Draws(population, workload().traffic());
         RandomGenerator random = workload().random("old posts");
         long count = 0;
         for (long bytes = 0; bytes < workload().stateGigabytes() * BYTES_PER_GIGABYTE; count++) {
-            Intent.Post post = draws.post(random);
+            Intent.Post post = posts.post(random);
             each.accept(post);
             bytes += post.bodyBytes();
         }

@@ -1,4 +1,4 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -55,6 +55,10 @@ public final class Waits {
 
     public long count() {
         return micros.getTotalCount() + givenUp;
+    }
+
+    public long answered() {
+        return micros.getTotalCount();
     }
 
     public long givenUp() {

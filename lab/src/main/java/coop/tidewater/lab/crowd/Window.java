@@ -1,4 +1,4 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
 /**
  * How many transfers a bulk sender may have unreceipted. It doubles with each round trip until the first trouble, halves then,

@@ -1,18 +1,16 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
-import coop.tidewater.client.ActionClosedException;
+import coop.tidewater.client.failover.Failover;
 import coop.tidewater.lab.check.History.Nature;
-import coop.tidewater.lab.load.Cue.Due;
-import coop.tidewater.lab.load.Errands.Errand;
-import coop.tidewater.lab.load.Recorder.Answer;
-import coop.tidewater.lab.load.Recorder.Sent;
+import coop.tidewater.lab.crowd.Cue.Due;
+import coop.tidewater.lab.crowd.Recorder.Sent;
 import coop.tidewater.lab.workload.Shuffles;
 import coop.tidewater.lab.workload.Traffic;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,7 +20,7 @@ final class Crowd {
     private static final int REPLAYABLE_ACTIONS = 1 << 17;
 
     private final Stage stage;
-    private final Loop loop;
+    private final Timers timers;
     private final Recorder recorder;
     private final Errands errands;
     private final Tally tally;
@@ -30,14 +28,14 @@ final class Crowd {
     private final Reservoir<Sent> receipted;
     private final double[] phaseEndSeconds;
 
-    Crowd(Stage stage, Loop loop, Recorder recorder, Errands errands, Tally tally) {
+    Crowd(Stage stage, Timers timers, Recorder recorder, Errands errands, Tally tally) {
         this.stage = stage;
-        this.loop = loop;
+        this.timers = timers;
         this.recorder = recorder;
         this.errands = errands;
         this.tally = tally;
         Workload workload = stage.workload();
-        random = workload.random("follow-ups of share " + stage.share().index());
+        random = stage.ownRandom("follow-ups");
         receipted = new Reservoir<>(REPLAYABLE_ACTIONS, random);
         phaseEndSeconds = IntStream.rangeClosed(1, workload.phases().size())
                 .mapToDouble(workload::startSeconds)
@@ -45,7 +43,7 @@ final class Crowd {
     }
 
     void perform(Cue cue) {
-        tally.lateness().add(loop.seconds() - cue.due().seconds());
+        tally.lateness().add(timers.seconds() - cue.due().seconds());
         switch (cue) {
             case Cue.Submit submit -> submit(submit);
             case Cue.Read read -> read(read);
@@ -65,40 +63,43 @@ final class Crowd {
     }
 
     private void submit(Cue.Submit cue) {
-        boolean isJoin = cue.action().operation() instanceof Operation.Join;
-        Sent sent = recorder.enter(cue.action(), isJoin ? Nature.MAY_BE_REJECTED : Nature.MUST_SUCCEED);
+        Sent sent =
+                recorder.enter(cue.action(), stage.cast().natureOf(cue.action().operation()));
         Traffic traffic = traffic(cue.due());
-        errands.start(cue.due().seconds(), traffic.retry(), cue.node(), new Errands.Task() {
-            @Override
-            public void attempt(int node, Errand errand) {
-                recorder.submit(
-                        sent,
-                        node,
-                        errand.isRetrying(),
-                        answer -> {
-                            if (errand.finish(answer.seconds())) {
-                                receipted(cue, sent, answer);
-                            }
-                        },
-                        _ -> {});
-            }
+        errands.start(
+                cue.action().signer(),
+                Failover.Kind.ACTION,
+                cue.due().seconds(),
+                traffic.retry(),
+                cue.node(),
+                new Errand.Task() {
+                    @Override
+                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                        recorder.submit(sent, isRepeat, node, listener);
+                    }
 
-            @Override
-            public void gaveUp() {
-                measure(cue, Double.POSITIVE_INFINITY);
-            }
-        });
+                    @Override
+                    public void answered(Reply.Answered answer, int node, double seconds) {
+                        receipted(cue, sent, ((Reply.Receipted) answer).outcome(), node, seconds);
+                    }
+
+                    @Override
+                    public void gaveUp(String countName) {
+                        tally.count(countName);
+                        measure(cue, Double.POSITIVE_INFINITY);
+                    }
+                });
         if (random.nextDouble() < traffic.hostile().resubmit()) {
             tally.count("hostile: resubmit");
-            loop.at(
-                    loop.seconds() + random.nextDouble(MAX_RESUBMIT_DELAY_SECONDS),
+            timers.at(
+                    timers.seconds() + random.nextDouble(MAX_RESUBMIT_DELAY_SECONDS),
                     () -> recorder.submit(sent, otherNode(cue.node())));
         }
         if (random.nextDouble() < traffic.hostile().replay()) {
             receipted.draw().ifPresent(old -> {
                 int node = random.nextInt(stage.nodes());
                 // A replay ends where it arrives, but is looked up on disk. One played ledger cannot do that for 299.
-                if (!stage.connections().isPlayed(node)) {
+                if (!recorder.isPlayed(node)) {
                     tally.count("hostile: replay");
                     recorder.submit(old, node);
                 }
@@ -106,17 +107,13 @@ final class Crowd {
         }
     }
 
-    private void receipted(Cue.Submit cue, Sent sent, Answer<Receipt> answer) {
-        measure(cue, answer.seconds());
+    private void receipted(Cue.Submit cue, Sent sent, Outcome outcome, int node, double seconds) {
+        measure(cue, seconds);
         receipted.add(sent);
         if (random.nextDouble() < traffic(cue.due()).confirm()) {
             tally.count("confirming reads");
-            Due now = new Due(answer.seconds(), cue.due().phase());
-            read(new Cue.Read(
-                    now,
-                    (int) cue.action().signer(),
-                    changedBy(cue.action(), answer.value()),
-                    otherNode(answer.node())));
+            Due now = new Due(seconds, cue.due().phase());
+            read(new Cue.Read(now, (int) cue.action().signer(), changedBy(cue.action(), outcome), otherNode(node)));
         }
     }
 
@@ -126,12 +123,16 @@ final class Crowd {
         tally.byCoop()
                 .get(stage.cast().population().coopOf((int) cue.action().signer()))
                 .add(wait);
-        if (!stage.faults().isUnderFault(cue.node(), cue.due().seconds())) {
+        if (!stage.health().isUnderFault(cue.node(), cue.due().seconds())) {
             tally.healthyEntry().add(wait);
         }
-        if (stage.faults().isSpared(cue.node())) {
+        if (stage.health().isSpared(cue.node())) {
             tally.sparedEntry().add(wait);
         }
+        if (cue.node() == stage.variation().watchedNode()) {
+            tally.watchedEntry().add(wait);
+        }
+        tally.bySecond().get((int) cue.due().seconds()).add(wait);
         for (int phase = cue.due().phase(); phase < phaseEndSeconds.length; phase++) {
             if (receiptSeconds < phaseEndSeconds[phase]) {
                 tally.receiptsByPhase()[phase]++;
@@ -143,44 +144,58 @@ final class Crowd {
     private void read(Cue.Read cue) {
         Waits waits = tally.readsByPhase().get(cue.due().phase());
         long minPosition = recorder.positionSeenBy(cue.signer());
-        errands.start(cue.due().seconds(), traffic(cue.due()).retry(), cue.node(), new Errands.Task() {
-            @Override
-            public void attempt(int node, Errand errand) {
-                recorder.read(cue.signer(), cue.query(), minPosition, node, answer -> {
-                    if (errand.finish(answer.seconds())) {
-                        waits.add(answer.seconds() - cue.due().seconds());
+        errands.start(
+                cue.signer(),
+                Failover.Kind.READ,
+                cue.due().seconds(),
+                traffic(cue.due()).retry(),
+                cue.node(),
+                new Errand.Task() {
+                    @Override
+                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                        recorder.read(cue.signer(), cue.query(), minPosition, node, listener);
+                    }
+
+                    @Override
+                    public void answered(Reply.Answered answer, int node, double seconds) {
+                        waits.add(seconds - cue.due().seconds());
+                    }
+
+                    @Override
+                    public void gaveUp(String countName) {
+                        waits.add(Double.POSITIVE_INFINITY);
                     }
                 });
-            }
-
-            @Override
-            public void gaveUp() {
-                waits.add(Double.POSITIVE_INFINITY);
-            }
-        });
     }
 
-    /** A racer whose rival took its number can never get a receipt. The proof of that is its answer. */
     private Sent race(Due due, Action action, int firstNode) {
         Sent sent = recorder.enter(action, Nature.RACER);
         errands.start(
+                action.signer(),
+                Failover.Kind.ACTION,
                 due.seconds(),
                 traffic(due).retry(),
                 firstNode,
-                (node, errand) -> recorder.submit(
-                        sent, node, errand.isRetrying(), answer -> errand.finish(answer.seconds()), failure -> {
-                            if (failure instanceof ActionClosedException) {
-                                errand.finish(loop.seconds());
-                            }
-                        }));
+                new Errand.Task() {
+                    @Override
+                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                        recorder.submit(sent, isRepeat, node, listener);
+                    }
+
+                    /** A racer whose rival took its number can never get a receipt. */
+                    @Override
+                    public boolean endsWhenClosed() {
+                        return true;
+                    }
+                });
         return sent;
     }
 
-    private static Query<?> changedBy(Action action, Receipt receipt) {
+    private static Query<?> changedBy(Action action, Outcome outcome) {
         return switch (action.operation()) {
             case Operation.Publish _
-            when receipt.outcome().succeeded() ->
-                new Query.OfPost(receipt.outcome().created().orElseThrow());
+            when outcome.created().isPresent() ->
+                new Query.OfPost(outcome.created().orElseThrow());
             case Operation.SetRole change -> new Query.OfAccount(change.member());
             default -> new Query.OfAccount(action.signer());
         };

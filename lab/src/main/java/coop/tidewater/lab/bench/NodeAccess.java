@@ -13,13 +13,13 @@ import java.util.Optional;
  * @param direct where it listens, for its metrics and for abusers; empty for a played node, which is worth neither
  * @param link what abusers share with the node's other traffic
  */
-record Endpoint(InetSocketAddress forClients, Optional<Address> direct, NodeLink link) {
+record NodeAccess(InetSocketAddress forClients, Optional<Address> direct, NodeLink link) {
     /** On another machine, whose link is real. */
-    static Endpoint remote(Address api) throws UnknownHostException {
-        return new Endpoint(api.resolve(), Optional.of(api), NodeLink.UNCAPPED);
+    static NodeAccess remote(Address api) throws UnknownHostException {
+        return new NodeAccess(api.resolve(), Optional.of(api), NodeLink.UNCAPPED);
     }
 
-    static Endpoint played(InetSocketAddress door) {
-        return new Endpoint(door, Optional.empty(), NodeLink.UNCAPPED);
+    static NodeAccess played(InetSocketAddress door) {
+        return new NodeAccess(door, Optional.empty(), NodeLink.UNCAPPED);
     }
 }

@@ -1,6 +1,6 @@
-package coop.tidewater.lab.load;
+package coop.tidewater.lab.crowd;
 
-import coop.tidewater.lab.load.Cue.Due;
+import coop.tidewater.lab.crowd.Cue.Due;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Shuffles;
@@ -8,11 +8,8 @@ import coop.tidewater.lab.workload.Traffic.Hostile;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Role;
-import coop.tidewater.protocol.wire.Encoder;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,58 +19,72 @@ import java.util.random.RandomGenerator;
  * Draws all of a workload's traffic in the order that it falls due, and keeps what belongs to one share. Every share makes the
  * same draws, so the traffic does not depend on how many there are. A cue comes out unsigned: getting it signs it, on any thread.
  */
-final class Script {
+public final class Script {
     private final Cast cast;
-    private final Hash network;
+    private final ActionSigner signer;
     private final Share share;
+    private final Variation variation;
     private final long oldPosts;
     private final Consumer<Supplier<Cue>> out;
     private final RandomGenerator random;
     private final int[] nextNumber;
+    private int phase;
+    private Draws draws;
+    private double seconds;
+    private double endSeconds;
     private int doubleSpends;
     private int roleRaces;
 
-    Script(Cast cast, Hash network, Share share, Consumer<Supplier<Cue>> out) {
-        this.cast = cast;
-        this.network = network;
-        this.share = share;
+    /** @param oldPosts how many the ledger was founded with */
+    public Script(Stage stage, long oldPosts, Consumer<Supplier<Cue>> out) {
+        this.cast = stage.cast();
+        this.signer = stage.signer();
+        this.share = stage.share();
+        this.variation = stage.variation();
+        this.oldPosts = oldPosts;
         this.out = out;
-        oldPosts = cast.drawOldPosts(_ -> {});
-        random = cast.workload().random("traffic");
+        random = stage.random("traffic");
         nextNumber = new int[cast.population().people()];
+        draws = cast.draws(0);
+        endSeconds = cast.workload().startSeconds(1);
     }
 
-    void write() {
+    /** Draws the next arrival, which gives this share any number of cues. False once the last phase is over. */
+    public boolean drawNext() {
         Workload workload = cast.workload();
-        for (int phase = 0; phase < workload.phases().size(); phase++) {
-            Draws draws =
-                    new Draws(cast.population(), workload.phases().get(phase).traffic());
+        while (phase < workload.phases().size()) {
             // Two Poisson streams are one at the sum of their rates, with a coin to say which an arrival belongs to.
             double arrivalsPerAction = 1 + draws.traffic().readsPerAction();
-            double rate = workload.phases().get(phase).rate() * arrivalsPerAction;
-            double end = workload.startSeconds(phase + 1);
-            double seconds = workload.startSeconds(phase) + Draws.gapSeconds(rate, random);
-            for (; seconds < end; seconds += Draws.gapSeconds(rate, random)) {
+            seconds += Draws.gapSeconds(workload.phases().get(phase).rate() * arrivalsPerAction, random);
+            if (seconds < endSeconds) {
                 if (random.nextDouble(arrivalsPerAction) < 1) {
-                    submit(new Due(seconds, phase), draws);
+                    submit(new Due(seconds, phase));
                 } else {
-                    read(new Due(seconds, phase), draws);
+                    read(new Due(seconds, phase));
                 }
+                return true;
+            }
+            seconds = endSeconds;
+            if (++phase < workload.phases().size()) {
+                draws = cast.draws(phase);
+                endSeconds = workload.startSeconds(phase + 1);
             }
         }
+        return false;
     }
 
-    private void submit(Due due, Draws draws) {
+    private void submit(Due due) {
         Intent intent = draws.action(random);
-        int node = draws.entryNode(intent.signer(), random);
+        boolean isWatched = variation.watchedShare() > 0 && random.nextDouble() < variation.watchedShare();
+        int node = isWatched ? variation.watchedNode() : draws.entryNode(intent.signer(), random);
         long number = nextNumber[intent.signer()]++;
         long bodySeed = random.nextLong();
         emit(
                 intent.signer(),
-                () -> new Cue.Submit(due, sign(intent.signer(), number, operation(intent, bodySeed)), node));
+                () -> new Cue.Submit(due, signer.sign(intent.signer(), number, operation(intent, bodySeed)), node));
         Hostile hostile = draws.traffic().hostile();
         if (random.nextDouble() < hostile.badSignature()) {
-            forge(due, draws);
+            forge(due);
         }
         if (random.nextDouble() < hostile.doubleSpend() && doubleSpends < cast.doubleSpends()) {
             doubleSpend(due, doubleSpends++);
@@ -83,7 +94,7 @@ final class Script {
         }
     }
 
-    private void read(Due due, Draws draws) {
+    private void read(Due due) {
         Intent intent = draws.action(random);
         int node = draws.entryNode(intent.signer(), random);
         Query<?> query;
@@ -98,24 +109,14 @@ final class Script {
     }
 
     /** The forgery claims the number of its victim's next real action, which is what it would block if it could. */
-    private void forge(Due due, Draws draws) {
+    private void forge(Due due) {
         Intent intent = draws.action(random);
         int node = draws.entryNode(intent.signer(), random);
         long number = nextNumber[intent.signer()];
         long bodySeed = random.nextLong();
-        emit(intent.signer(), () -> {
-            SigningKey key = cast.key(intent.signer());
-            byte[] otherBytes = new Encoder().fixed64(bodySeed).toBytes();
-            Action forgery = Action.create(
-                    network,
-                    intent.signer(),
-                    key.publicKey(),
-                    number,
-                    Action.NO_EXPIRY,
-                    operation(intent, bodySeed),
-                    _ -> key.sign(otherBytes));
-            return new Cue.Forgery(due, forgery, node);
-        });
+        emit(
+                intent.signer(),
+                () -> new Cue.Forgery(due, signer.forge(intent.signer(), number, operation(intent, bodySeed)), node));
     }
 
     private void doubleSpend(Due due, int index) {
@@ -126,8 +127,8 @@ final class Script {
         race(
                 due,
                 spender,
-                () -> sign(spender, 0, new Operation.Transfer(payee, 1)),
-                () -> sign(spender, index % 2, new Operation.Transfer(rivalPayee, 1)));
+                () -> signer.sign(spender, 0, new Operation.Transfer(payee, 1)),
+                () -> signer.sign(spender, index % 2, new Operation.Transfer(rivalPayee, 1)));
     }
 
     private void roleRace(Due due, int index) {
@@ -137,8 +138,8 @@ final class Script {
         race(
                 due,
                 space,
-                () -> sign(admin, 0, new Operation.SetRole(space, rival, Role.MEMBER)),
-                () -> sign(rival, 0, new Operation.SetRole(space, admin, Role.MEMBER)));
+                () -> signer.sign(admin, 0, new Operation.SetRole(space, rival, Role.MEMBER)),
+                () -> signer.sign(rival, 0, new Operation.SetRole(space, admin, Role.MEMBER)));
     }
 
     private void race(Due due, int owner, Supplier<Action> action, Supplier<Action> rival) {
@@ -151,10 +152,6 @@ final class Script {
         if (share.owns(cast.homeOf(owner))) {
             out.accept(cue);
         }
-    }
-
-    private Action sign(int signer, long number, Operation operation) {
-        return Action.sign(network, signer, cast.key(signer), number, operation);
     }
 
     private static Operation operation(Intent intent, long bodySeed) {

@@ -1,0 +1,71 @@
+package coop.tidewater.lab.check;
+
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.List;
+import java.util.Optional;
+
+/** Follows the final order block by block from the genesis, and takes the clients' histories and the balances through it. */
+public final class ChainCheck {
+    private final Hash network;
+    private final List<OrderCheck> histories;
+    private final Optional<Balances> balances;
+    private final Findings findings;
+    private BlockHeader tip;
+
+    /** @param balances empty if the ledgers keep none */
+    public ChainCheck(
+            Hash network,
+            BlockHeader genesis,
+            List<OrderCheck> histories,
+            Optional<Balances> balances,
+            Findings findings) {
+        this.network = network;
+        this.tip = genesis;
+        this.histories = histories;
+        this.balances = balances;
+        this.findings = findings;
+        balances.ifPresent(known -> known.reached(genesis.position()));
+    }
+
+    public BlockHeader tip() {
+        return tip;
+    }
+
+    public void follow(BlockHeader header, BlockBody body) {
+        List<BlockBody.Entry> entries = body.entries();
+        if (!header.previous().equals(tip.hash(network)) || header.position() != tip.position() + entries.size()) {
+            findings.add(
+                    Promise.P2,
+                    "the block at height %d does not follow from the one before".formatted(header.height()));
+        }
+        long position = tip.position();
+        for (BlockBody.Entry entry : entries) {
+            place(entry, ++position);
+        }
+        tip = header;
+        Hash hash = header.hash(network);
+        histories.forEach(history -> history.block(header.height(), hash));
+        balances.ifPresent(known -> known.reached(header.position()));
+    }
+
+    /** Where the ledgers keep no balances they apply no rules either, so both sides of a race may succeed. */
+    public void finish(List<Outage> outages) {
+        histories.forEach(history -> history.finish(tip.position(), outages));
+        balances.ifPresent(known -> {
+            histories.forEach(OrderCheck::checkRaces);
+            known.finish();
+        });
+    }
+
+    private void place(BlockBody.Entry entry, long position) {
+        Placement placement = Placement.of(position, entry.outcome());
+        histories.forEach(history -> history.action(entry.action().id(), placement));
+        if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Transfer transfer) {
+            balances.ifPresent(known -> known.transferred(
+                    (int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package coop.tidewater.lab.crowd;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request that is sent again, as its {@link Pursuit} says, until it is answered or given up. */
+final class Errand implements Nodes.Listener {
+    static final String TIMED_OUT = "given_up_timed_out";
+
+    /** One request's part: how to send it, and what to do with what comes of it. */
+    interface Task {
+        void send(int node, boolean isRepeat, Nodes.Listener listener);
+
+        /** Only the first answer, and only if it came in time. */
+        default void answered(Reply.Answered answer, int node, double seconds) {}
+
+        /** A node has refused or failed. */
+        default void failed() {}
+
+        /** It is about to be sent again. */
+        default void retrying() {}
+
+        default void gaveUp(String countName) {}
+
+        /** Whether proof that its number is used is all the answer that it needs. */
+        default boolean endsWhenClosed() {
+            return false;
+        }
+    }
+
+    private record Open(Pursuit pursuit, Task task) {}
+
+    private final Errands errands;
+    private final Timers timers;
+    private final double giveUpSeconds;
+    /** Dropped once it is over, so that the timer that is still set does not keep the request in memory. */
+    private @Nullable Open open;
+
+    private boolean wasSent;
+    private double wakeSeconds = Double.POSITIVE_INFINITY;
+
+    Errand(Errands errands, Timers timers, Pursuit pursuit, Task task, double giveUpSeconds) {
+        this.errands = errands;
+        this.timers = timers;
+        this.giveUpSeconds = giveUpSeconds;
+        open = new Open(pursuit, task);
+    }
+
+    @Override
+    public void hear(Reply reply, int node, double seconds) {
+        if (!(open instanceof Open(Pursuit pursuit, Task task)) || seconds > giveUpSeconds) {
+            return;
+        }
+        switch (reply) {
+            case Reply.Taken _ -> pursuit.acknowledged(node, seconds);
+            case Reply.Answered answer -> {
+                end();
+                pursuit.answered(node, seconds);
+                task.answered(answer, node, seconds);
+            }
+            case Reply.Closed _ when task.endsWhenClosed() -> end();
+            case Reply.Forgotten(String countName) -> {
+                end();
+                task.gaveUp(countName);
+            }
+            case Reply.Closed _, Reply.Stale _, Reply.Failed _ -> {
+                task.failed();
+                if (pursuit.failed(node, retryAfterMillis(reply), seconds)) {
+                    poll();
+                }
+            }
+        }
+    }
+
+    void poll() {
+        if (!(open instanceof Open(Pursuit pursuit, Task task))) {
+            return;
+        }
+        List<Integer> nodes = pursuit.poll(timers.seconds());
+        if (wasSent && !nodes.isEmpty()) {
+            errands.retried();
+            task.retrying();
+        }
+        for (int node : nodes) {
+            task.send(node, wasSent, this);
+            wasSent = true;
+        }
+        double dueSeconds = Math.min(pursuit.dueSeconds(), giveUpSeconds);
+        if (dueSeconds < wakeSeconds) {
+            wakeSeconds = dueSeconds;
+            timers.at(dueSeconds, this::wake);
+        }
+    }
+
+    private void wake() {
+        if (!(open instanceof Open(Pursuit _, Task task)) || timers.seconds() < wakeSeconds) {
+            return;
+        }
+        wakeSeconds = Double.POSITIVE_INFINITY;
+        if (timers.seconds() < giveUpSeconds) {
+            poll();
+        } else {
+            end();
+            task.gaveUp(TIMED_OUT);
+        }
+    }
+
+    private void end() {
+        open = null;
+        errands.ended();
+    }
+
+    private static long retryAfterMillis(Reply reply) {
+        return 0;
+    }
+}

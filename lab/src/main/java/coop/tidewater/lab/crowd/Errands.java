@@ -1,0 +1,51 @@
+package coop.tidewater.lab.crowd;
+
+import coop.tidewater.client.failover.Failover;
+import coop.tidewater.client.failover.FailoverPolicy;
+import coop.tidewater.lab.workload.Traffic.Retry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Starts each {@link Errand} as the run's kind of client would, and knows how many are open. */
+final class Errands {
+    private final Stage stage;
+    private final Timers timers;
+    private final Tally tally;
+    private final RandomGenerator random;
+    /** What each account's own device has learnt. */
+    private final Map<Long, FailoverPolicy> policies = new HashMap<>();
+
+    private int open;
+
+    Errands(Stage stage, Timers timers, Tally tally) {
+        this.stage = stage;
+        this.timers = timers;
+        this.tally = tally;
+        random = stage.ownRandom("retries");
+    }
+
+    void start(long account, Failover.Kind kind, double dueSeconds, Retry retry, int firstNode, Errand.Task task) {
+        open++;
+        Pursuit pursuit = switch (stage.variation().client()) {
+            case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
+            case LIBRARY ->
+                new LibraryFailover(
+                        policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()))
+                                .begin(kind, firstNode, LibraryFailover.millis(timers.seconds())));
+        };
+        new Errand(this, timers, pursuit, task, dueSeconds + retry.giveUpSeconds()).poll();
+    }
+
+    int open() {
+        return open;
+    }
+
+    void retried() {
+        tally.count("retries");
+    }
+
+    void ended() {
+        open--;
+    }
+}

@@ -1,0 +1,22 @@
+package coop.tidewater.lab.crowd;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.proof.Query;
+
+/** The network as its clients reach it. Replies come on the {@link Timers}' thread, and never from within the call. */
+public interface Nodes {
+    @FunctionalInterface
+    interface Listener {
+        /** @param seconds when the reply had arrived and been verified */
+        void hear(Reply reply, int node, double seconds);
+    }
+
+    void submit(Action action, boolean isRepeat, int node, Listener listener);
+
+    void read(long reader, Query<?> query, long minPosition, int node, Listener listener);
+
+    /** Whether the runner only plays that node. */
+    default boolean isPlayed(int node) {
+        return false;
+    }
+}

@@ -1,0 +1,13 @@
+/**
+ * What a workload's clients do, with no sockets, threads or clocks: the benchmark and the simulator both run this, each with its
+ * own {@link Timers}, {@link Nodes} and {@link ActionSigner}. Start at {@link Clients}.
+ *
+ * <pre>
+ * What is played    Stage, Cast, Share, Variation, ClientKind
+ * What falls due    Script, Cue
+ * The clients       Crowd, PayRun, Window, Probe
+ * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover
+ * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance
+ * </pre>
+ */
+package coop.tidewater.lab.crowd;

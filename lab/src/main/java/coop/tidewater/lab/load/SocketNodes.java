@@ -1,0 +1,58 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.client.ActionClosedException;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.StaleAnswerException;
+import coop.tidewater.lab.crowd.Nodes;
+import coop.tidewater.lab.crowd.Reply;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.proof.Query;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Real nodes, through the client library, which verifies every answer on its own threads before the loop hears of it. */
+record SocketNodes(Connections connections, Loop loop) implements Nodes {
+    @Override
+    public void submit(Action action, boolean isRepeat, int node, Listener listener) {
+        tell(
+                connections.to(node).submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
+                receipt -> new Reply.Receipted(
+                        receipt.position(), receipt.outcome(), receipt.block().header()),
+                node,
+                listener);
+    }
+
+    @Override
+    public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
+        tell(
+                connections.to(node).read(query, minPosition),
+                reading -> new Reply.Value(reading.block(), reading.value().isEmpty()),
+                node,
+                listener);
+    }
+
+    @Override
+    public boolean isPlayed(int node) {
+        return connections.isPlayed(node);
+    }
+
+    private <T> void tell(CompletableFuture<T> request, Function<T, Reply> asReply, int node, Listener listener) {
+        var _ = request.handle((value, failure) -> {
+            tell(failure == null ? asReply.apply(value) : replyFor((LedgerException) failure), node, listener);
+            return null;
+        });
+    }
+
+    private void tell(Reply reply, int node, Listener listener) {
+        double seconds = loop.seconds();
+        loop.execute(() -> listener.hear(reply, node, seconds));
+    }
+
+    private static Reply replyFor(LedgerException failure) {
+        return switch (failure) {
+            case ActionClosedException _ -> new Reply.Closed();
+            case StaleAnswerException stale -> new Reply.Stale(stale.position());
+            default -> new Reply.Failed(failure.problem());
+        };
+    }
+}
