@@ -13,8 +13,15 @@
   <dependencies>
     <dependency>
       <groupId>coop.tidewater</groupId>
+      <artifactId>node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- Not there to compile against: a release leaves it out. -->
+    <dependency>
+      <groupId>coop.tidewater</groupId>
       <artifactId>lab</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "The node has halted. Its log and 'commons status' say why. Keep the data folder."
 
+      - alert: CommonsForgeryVouchedFor
+        expr: commons_spot_check_forgeries_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A third of the nodes vouched for a forged signature, and this node has halted. Tell every operator. Do not restart it."
+
       - alert: CommonsNodeNotServing
         expr: commons_serving == 0 and commons_halted == 0
         for: 15m
@@ -65,7 +71,7 @@ groups:
           summary: "Prometheus's machine and the network disagree about the time. Turn on NTP."
 
       - alert: CommonsShortOfMemory
-        expr: rate(jvm_gc_seconds_total[5m]) > 0.25
+        expr: sum without (gc) (rate(jvm_gc_collection_seconds_sum{gc!~".*Cycles"}[5m])) > 0.25
         for: 10m
         labels: {severity: warn}
         annotations:

@@ -1,9 +1,7 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.Words;
-import coop.tidewater.lab.bench.BenchCommand;
-import coop.tidewater.lab.bench.FleetCommand;
-import coop.tidewater.lab.sim.SimCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -16,24 +14,22 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
-            BenchCommand.class,
-            FleetCommand.class,
-            SimCommand.class,
-            UpCommand.class,
-            NodeCommand.class,
-            DoctorCommand.class,
-            AuditCommand.class,
+            // What members and stewards do comes first, then what operators do.
             ConnectCommand.class,
-            StatusCommand.class,
             KeyCommands.class,
             MemberCommands.Show.class,
             MemberCommands.Pay.class,
-            MemberCommands.Enrol.class,
             StatementCommand.class,
             ReceiptCommand.class,
-            SpaceCommands.class,
-            MemberCommands.Send.class,
             MemberCommands.Verify.class,
+            MemberCommands.Send.class,
+            SpaceCommands.class,
+            MemberCommands.Enrol.class,
+            UpCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            DoctorCommand.class,
+            AuditCommand.class,
             FoundingCommands.class,
             RosterCommands.class,
         })
@@ -45,10 +41,22 @@ public final class Commons {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new Commons())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        var commons = new CommandLine(new Commons());
+        labCommands().forEach(commons::addSubcommand);
+        return commons.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+    }
+
+    /** The simulator and the benchmarks, which a release leaves out. */
+    private static List<Class<?>> labCommands() {
+        try {
+            return List.of(Class.forName("coop.tidewater.lab.LabCommands")
+                    .getAnnotation(Command.class)
+                    .subcommands());
+        } catch (ClassNotFoundException inARelease) {
+            return List.of();
+        }
     }
 
     /** A subcommand fails by throwing: its message is all that the user sees, unless COMMONS_DEBUG is set. */

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.hashgraph.store.Rounds;
 import coop.tidewater.hashgraph.store.Vertex;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HashgraphTest {
@@ -92,16 +95,36 @@ class HashgraphTest {
                 .isEqualTo(script.events.get("b0").timeMillis());
     }
 
+    /** Two liars can find such a pair with 2^32 tries. Here the hashes are simply made up. */
+    @Test
+    void eventsWhoseHashesBeginAlikeAreOrderedTheSameWhicheverCameFirst() {
+        List<Event> alike = Stream.of("a0", "b0")
+                .map(script.events::get)
+                .map(real -> new Event(
+                        new EventRef(real.slot(), new Hash(7, 7, 7, real.creator())),
+                        real.header(),
+                        real.signature(),
+                        real.parents(),
+                        real.payload()))
+                .toList();
+        List<EventRef> judges = alike.stream().map(Event::ref).toList();
+        assertThat(order(alike, Judges.ANY, judges).events()).isEqualTo(alike);
+        assertThat(order(alike.reversed(), Judges.ANY, judges).events()).isEqualTo(alike);
+    }
+
     private OrderedRound orderWith(Judges rule, String... judges) {
+        return order(script.events.values(), rule, script.refs(List.of(judges)));
+    }
+
+    private static OrderedRound order(Collection<Event> events, Judges rule, List<EventRef> judges) {
         var rounds = new Rounds(4, Memo.NONE);
         var division = new Division(4, rounds);
-        for (Event event : script.events.values()) {
+        for (Event event : events) {
             Memo.Page page = rounds.pageOf(event);
             rounds.add(event, division.viewIfRoundIsRight(event, page.forkNumbers()), page);
         }
         List<Vertex> vertices = rounds.get(0).witnesses().stream()
-                .filter(witness ->
-                        script.refs(List.of(judges)).contains(witness.event().ref()))
+                .filter(witness -> judges.contains(witness.event().ref()))
                 .toList();
         return new Ordering(rounds, 0, 0, vertices, rule).apply(3);
     }

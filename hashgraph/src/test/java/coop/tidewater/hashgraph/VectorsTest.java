@@ -1,11 +1,9 @@
 package coop.tidewater.hashgraph;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,14 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Graphs with the answers of Hiero, which counts rounds from 1. They lie beside the repository, if at all. */
+/** Random graphs of our own, with the answers of Hiero 0.76.1, which counts rounds from 1. Hiero departs from the paper on
+ * most such graphs; on these the two agree. */
 class VectorsTest {
     @ParameterizedTest
     @ValueSource(strings = {"n4.json", "n7-slow.json"})
     void equalsHiero(String name) {
-        Path file = Path.of("../../shared/vectors/graphs", name);
-        assumeTrue(Files.exists(file), "no vectors at " + file);
-        JsonNode vector = new JsonMapper().readTree(file);
+        JsonNode vector = new JsonMapper().readTree(Path.of("src/test/resources/hiero", name));
         var rules = new Rules(1_000, vector.get("coinFreq").asInt(), Judges.ALL);
         var graph = new Hashgraph(vector.get("n").asInt(), rules);
         int lastDecided = vector.get("lastDecidedRound").asInt() - 1;

@@ -7,14 +7,12 @@ import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.node.net.Traffic;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.File;
-import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
@@ -42,6 +40,11 @@ record Metrics(PrometheusRegistry registry) {
                 () -> ledger.durable().header().height());
     }
 
+    void watch(SpotChecker spotChecker) {
+        counter("commons_spot_checks_total", "Signatures checked although others vouched", spotChecker::checkedCount);
+        counter("commons_spot_check_forgeries_total", "Of those, the bad ones", spotChecker::forgedCount);
+    }
+
     /** What the alerts in deploy/ need. */
     void watchHealth(Host host, Ledger ledger, Path dataFolder) {
         gauge(
@@ -58,7 +61,6 @@ record Metrics(PrometheusRegistry registry) {
                 () -> ledger.certified().header().timeMillis() / 1e3);
         gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
-        gauge("jvm_heap_max_bytes", "The most heap allowed", Runtime.getRuntime()::maxMemory);
     }
 
     private void watchReplica(ReplicaLoop loop, Tally tally) {
@@ -96,17 +98,15 @@ record Metrics(PrometheusRegistry registry) {
     }
 
     private void watchProcess() {
-        counter("process_cpu_seconds_total", "Processor time used", Metrics::cpuSeconds);
-        gauge("process_resident_memory_bytes", "Memory in use, on Linux", Metrics::residentBytes);
-        counter("jvm_gc_seconds_total", "Time stopped for the garbage collector", Metrics::garbageCollectionSeconds);
+        ProcessMetrics.builder().register(registry);
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
         CounterWithCallback.builder()
                 .name("commons_thread_cpu_seconds_total")
                 .help("Processor time by thread, on Linux")
                 .labelNames("thread")
                 .callback(report -> ThreadTimes.secondsByName().forEach((name, seconds) -> report.call(seconds, name)))
                 .register(registry);
-        Runtime jvm = Runtime.getRuntime();
-        gauge("jvm_heap_used_bytes", "Heap in use", () -> (double) (jvm.totalMemory() - jvm.freeMemory()));
     }
 
     /** A file that is deleted meanwhile counts as empty. */
@@ -115,33 +115,6 @@ record Metrics(PrometheusRegistry registry) {
         return children == null
                 ? file.length()
                 : Arrays.stream(children).mapToLong(Metrics::bytesUnder).sum();
-    }
-
-    private static double cpuSeconds() {
-        return ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
-                        .toMillis()
-                / 1e3;
-    }
-
-    private static double garbageCollectionSeconds() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                        .filter(collector -> !collector.getName().endsWith("Cycles"))
-                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum()
-                / 1e3;
-    }
-
-    private static double residentBytes() {
-        try (var lines = Files.lines(Path.of("/proc/self/status"))) {
-            return lines.filter(line -> line.startsWith("VmRSS:"))
-                    .mapToDouble(line -> 1024 * Double.parseDouble(line.replaceAll("\\D", "")))
-                    .sum();
-        } catch (IOException notLinux) {
-            return 0;
-        }
     }
 
     private void progress(ReplicaLoop loop, String name, String help, ToLongFunction<Progress> figure) {

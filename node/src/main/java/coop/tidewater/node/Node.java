@@ -109,7 +109,8 @@ public final class Node implements AutoCloseable {
                 threads.start("log"),
                 mark -> loop.post(replica -> replica.synced(mark)),
                 data::ownEventIsDurable);
-        var signatures = new SignaturePool(network, threads.humblePool("signatures", checkers), checkers);
+        var spotChecker = new SpotChecker(network, config.id(), new SecureRandom(), threads::halt);
+        var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
         var notary = new KeyNotary(keys);
@@ -139,6 +140,7 @@ public final class Node implements AutoCloseable {
         var metrics = new Metrics(registry);
         metrics.watchHealth(host, ledger, config.dataFolder());
         metrics.watch(effects, replica.tally(), ledger);
+        metrics.watch(spotChecker);
         mesh.start();
         loop.start(replica, mesh::flush);
     }

@@ -23,13 +23,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Checks the signatures in an event while the graph is still ordering it. This is only ever a head start: a verdict
  * depends on the bytes alone, and whatever has not been checked by the time it is applied is checked then.
  */
 final class SignaturePool {
-    /** One event's verdicts. Once the event is trusted, what is left of its signatures is passed over. */
+    /** One event's verdicts. Once the event is trusted, what is left of its signatures is only sampled. */
     private final class Check implements Runnable {
         final long epoch;
         final int rank;
@@ -40,8 +41,9 @@ final class SignaturePool {
             this.rank = rank;
             epoch = event.epoch();
             task = new FutureTask<>(() -> {
-                CheckedEvent checked =
-                        CheckedEvent.of(event, network, roster, action -> isTrusted || action.verifies(network));
+                Predicate<Action> onTrust = spotChecker.of(event, roster);
+                CheckedEvent checked = CheckedEvent.of(
+                        event, network, roster, action -> isTrusted ? onTrust.test(action) : action.verifies(network));
                 // A node vouches only for what it has checked itself, or liars' words would count twice.
                 if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
                     ifGood.run();
@@ -59,6 +61,7 @@ final class SignaturePool {
     private static final Comparator<Check> BY_RANK = Comparator.comparingInt(check -> check.rank);
 
     private final Hash network;
+    private final SpotChecker spotChecker;
     private final Executor threads;
     /** Only events that the graph holds, so the graph's limits are this map's. */
     private final Map<EventRef, Check> checks = new ConcurrentHashMap<>();
@@ -69,8 +72,9 @@ final class SignaturePool {
     /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
     private final Semaphore turns;
 
-    SignaturePool(Hash network, Executor threads, int threadCount) {
+    SignaturePool(Hash network, SpotChecker spotChecker, Executor threads, int threadCount) {
         this.network = network;
+        this.spotChecker = spotChecker;
         this.turns = new Semaphore(threadCount);
         this.threads = threads;
     }
@@ -80,7 +84,7 @@ final class SignaturePool {
         offer(ranked, check);
     }
 
-    /** Only reads the actions. */
+    /** Only reads the actions, and checks a few. */
     void trust(Event event, Roster roster) {
         Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, 0, () -> {}));
         check.isTrusted = true;

@@ -15,9 +15,11 @@ import coop.tidewater.protocol.roster.Roster;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,7 +37,10 @@ class SignaturePoolTest {
     private static final int THREADS = 2;
 
     private final Queue<Runnable> turns = new ArrayDeque<>();
-    private final SignaturePool pool = new SignaturePool(NETWORK, turns::add, THREADS);
+    private final List<String> halts = new ArrayList<>();
+    private final SpotChecker spotChecker =
+            new SpotChecker(NETWORK, ROSTER.seat(1).id(), new SplittableRandom(1), halts::add);
+    private final SignaturePool pool = new SignaturePool(NETWORK, spotChecker, turns::add, THREADS);
     private final List<Event> vouchedFor = new ArrayList<>();
 
     @Test
@@ -87,6 +92,36 @@ class SignaturePoolTest {
                 IntStream.range(20, 30).mapToObj(round -> check(round, NETWORK)).toList();
         takeAllTurns();
         assertThat(vouchedFor).containsExactlyElementsOf(later.reversed());
+    }
+
+    @Test
+    void aboutOneTrustedSignatureInAHundredIsChecked() {
+        assertThat(applyOnTrust(0, NETWORK, 10_000).actions()).hasSize(10_000);
+        assertThat(spotChecker.checkedCount()).isBetween(70L, 130L);
+        assertThat(halts).isEmpty();
+    }
+
+    @Test
+    void aForgeryThatWasVouchedForHaltsTheNodeAndIsNotApplied() {
+        CheckedEvent checked = applyOnTrust(0, Hash.ZERO, 1_000);
+        assertThat(halts).isNotEmpty().allMatch(reason -> reason.contains("vouched for a forged signature"));
+        assertThat(checked.actions()).hasSize(1_000 - (int) spotChecker.forgedCount());
+        assertThat(checked.evidence()).hasSize(1);
+    }
+
+    @Test
+    void theNodesOwnEventsAreNotCheckedAgain() {
+        applyOnTrust(1, NETWORK, 1_000);
+        assertThat(spotChecker.checkedCount()).isZero();
+    }
+
+    private CheckedEvent applyOnTrust(int creator, Hash signedFor, int actions) {
+        Action action = Action.sign(signedFor, 0, KEY, 1, new Operation.Transfer(1, 1));
+        Payload payload = Payload.of(Collections.nCopies(actions, action.toItem()));
+        Event event = Event.create(
+                NETWORK, 0, new Slot(creator, 0, 0), List.of(), 1, payload, hash -> KEY.sign(hash.bytes()));
+        pool.trust(event, ROSTER);
+        return pool.finish(List.of(event), ROSTER).getFirst();
     }
 
     private void takeAllTurns() {

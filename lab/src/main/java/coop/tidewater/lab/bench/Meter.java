@@ -25,6 +25,10 @@ final class Meter {
     private static final Pattern THREAD_SECONDS =
             Pattern.compile("commons_thread_cpu_seconds_total\\{thread=\"(.*)\"} (\\S+)");
 
+    /** A collector's cycles run beside the node's threads; only its pauses stop them. */
+    private static final Pattern PAUSE_SECONDS =
+            Pattern.compile("jvm_gc_collection_seconds_sum\\{gc=\".*(?<!Cycles)\"} (\\S+)");
+
     private final HttpClient http;
     private final HttpRequest request;
     private final RunClock clock;
@@ -123,7 +127,11 @@ final class Meter {
                         .matcher(metrics)
                         .results()
                         .collect(toMap(found -> found.group(1), found -> Double.parseDouble(found.group(2)))),
-                sum(metrics, "jvm_gc_seconds_total")));
+                PAUSE_SECONDS
+                        .matcher(metrics)
+                        .results()
+                        .mapToDouble(found -> Double.parseDouble(found.group(1)))
+                        .sum()));
     }
 
     private static double sum(String metrics, String name) {

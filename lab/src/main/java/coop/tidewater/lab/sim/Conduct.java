@@ -6,12 +6,14 @@ import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Watches one replica, through all its lives, for what an honest node must never send. */
 final class Conduct {
@@ -28,6 +30,7 @@ final class Conduct {
 
     private final Map<Long, Long> shareNeeds = new HashMap<>();
 
+    private @Nullable Sketch newestPublished;
     private long heldEpoch;
     private long eventsLogged;
     private long eventsSynced;
@@ -93,6 +96,7 @@ final class Conduct {
         }
         if (message instanceof Sketch sketch && sketch.ref().creator() == roster.creatorOf(node)) {
             publishes(sketch.epoch(), sketch.ref());
+            continuesItsChain(sketch);
         } else if (message instanceof Message.Share share
                 && shareNeeds.getOrDefault(share.height(), 0L) > eventsSynced) {
             referee.broken(
@@ -107,6 +111,28 @@ final class Conduct {
         Hash earlier = published.putIfAbsent(new Place(epoch, event.packedSlot()), event.hash());
         if (earlier != null && !earlier.equals(event.hash()) && !cannotHaveKnown.test(event)) {
             referee.broken(Promise.P6, "node " + node + " forked itself at " + event.slot());
+        }
+    }
+
+    /** Only through its self-parent does an event repeat what its creator endorsed in its round and the one before. */
+    private void continuesItsChain(Sketch sketch) {
+        Sketch before = newestPublished;
+        EventRef event = sketch.ref();
+        if (before != null && sketch.epoch() == before.epoch()) {
+            if (event.packedSlot() <= before.ref().packedSlot()) {
+                return;
+            }
+            // The self-parent may be one that was synced, but never sent.
+            boolean hasSelfParent = sketch.parentCount() > 0
+                    && Slot.creatorOf(sketch.parentSlot(0)) == event.creator()
+                    && sketch.parentSlot(0) >= before.ref().packedSlot();
+            if (!hasSelfParent && event.round() < before.ref().round() + 2 && !cannotHaveKnown.test(event)) {
+                referee.broken(
+                        Promise.P2, "node " + node + " signed " + event + " without its self-parent " + before.ref());
+            }
+        }
+        if (before == null || sketch.epoch() >= before.epoch()) {
+            newestPublished = sketch;
         }
     }
 

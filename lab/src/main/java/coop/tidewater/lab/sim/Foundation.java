@@ -42,6 +42,9 @@ record Foundation(
     /** Over two pages. The members wrote them in turn. */
     static final int OLD_POSTS = 600;
 
+    /** Accounts without credits, after the workload's people. */
+    static final int HOSTILE_MEMBERS = 3;
+
     static final long FOUNDED_MILLIS = 1_800_000_000_000L;
     private static final String NAME = "simulated";
 
@@ -79,6 +82,10 @@ record Foundation(
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             for (int person = 0; person < population.people(); person++) {
                 founding.addAccount(Account.member(CheapNotary.keyOf(person), population.coopOf(person), CREDITS_EACH));
+            }
+            for (int hostile = 0; hostile < HOSTILE_MEMBERS; hostile++) {
+                founding.addAccount(
+                        Account.member(CheapNotary.keyOf(population.people() + hostile), population.coopOf(0), 0));
             }
             for (int space = 0; space < population.workload().spaces(); space++) {
                 founding.addSpace("space " + space, true);

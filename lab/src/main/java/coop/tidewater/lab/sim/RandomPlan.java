@@ -42,10 +42,15 @@ final class RandomPlan {
     }
 
     static Plan of(long seed, OptionalInt size) {
-        return new RandomPlan(seed, size).draw(seed);
+        return new RandomPlan(seed, size).draw(seed, true);
     }
 
-    private Plan draw(long seed) {
+    /** Without {@link RandomHardships}. */
+    static Plan basic(long seed) {
+        return new RandomPlan(seed, OptionalInt.empty()).draw(seed, false);
+    }
+
+    private Plan draw(long seed, boolean isHard) {
         // A few runs outlast the longest of a node's own timeouts.
         int seconds = nodes <= 7 && dice.chance(0.03) ? dice.from(35, 60) : dice.from(4, 14);
         Workload workload = Workload.parse(String.format(
@@ -64,21 +69,29 @@ final class RandomPlan {
         long endMicros = startMicros + Micros.ofSeconds(seconds);
         var spells = new ArrayList<>(new RandomTroubles(dice, nodes, topology, endMicros).draw());
         boolean losesDisks = dice.chance(0.4);
-        if (losesDisks) {
-            spells.addAll(new RandomReturns(dice, nodes, endMicros).draw());
-        }
         // Dice of their own, so that a new kind of lie leaves the rest of each seed's plan as it was.
         var lies = new RandomLies(new Dice(new SplittableRandom(~seed).split()), nodes, endMicros);
-        List<Integer> liars = losesDisks ? List.of() : lies.liars();
-        spells.addAll(lies.spells(liars));
+        var hardships =
+                new RandomHardships(new Dice(new SplittableRandom(seed << 32).split()), isHard, nodes, endMicros);
+        List<Integer> liars;
+        if (losesDisks) {
+            List<Integer> shuffled = dice.shuffled(nodes);
+            liars = shuffled.subList(0, hardships.liarsBesideLostDisks());
+            spells.addAll(new RandomReturns(dice, nodes, endMicros).draw(shuffled, liars.size()));
+        } else {
+            liars = lies.liars();
+        }
+        spells.addAll(hardships.withUnreformedLiars(lies.spells(liars)));
+        spells.addAll(hardships.queueLimits());
+        spells.addAll(hardships.hostileMembers());
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
         return new Plan(
                 seed,
                 new Population(workload, nodes),
-                forAnySize(rules()),
+                forAnySize(hardships.rules(rules())),
                 forAnySize(pace),
                 topology,
-                new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500)),
+                new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500), hardships.noise()),
                 true,
                 startMicros,
                 spells,

@@ -10,12 +10,12 @@ import java.util.List;
 record RandomReturns(Dice dice, int nodes, long endMicros) {
     private static final int MAX_LOSSES = 3;
 
-    List<Plan.Spell> draw() {
+    /** @param shuffled all nodes, the faulty first, and of those first the {@code liars}, who keep their disks */
+    List<Plan.Spell> draw(List<Integer> shuffled, int liars) {
         var spells = new ArrayList<Plan.Spell>();
         int tolerated = (nodes - 1) / 3;
-        List<Integer> shuffled = dice.shuffled(nodes);
         for (int left = dice.from(1, MAX_LOSSES); left > 0; left--) {
-            List<Integer> some = shuffled.subList(dice.from(0, tolerated - 1), tolerated);
+            List<Integer> some = shuffled.subList(Math.max(liars, dice.from(0, tolerated - 1)), tolerated);
             long fromMicros = dice.random().nextLong(2, endMicros);
             var loss = Trouble.LostDisk.Loss.values()[dice.from(0, 3)];
             if (loss == Trouble.LostDisk.Loss.OLD_COPY) {

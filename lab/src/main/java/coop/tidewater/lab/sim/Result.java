@@ -31,6 +31,9 @@ record Result(
         counts.add(
                 "events_in_stalls_after_a_change_of_roster",
                 world.referee().stalls().eventsJudgedInLaterEpochs());
+        world.honestMachines()
+                .forEach(machine -> counts.add(
+                        "links_overflowed", machine.port().queueLimits().overflows()));
         counts.add(
                 "forks_after_an_undeclared_old_disk",
                 world.machines().stream().filter(Machine::hasForkedUnawares).count());

@@ -43,6 +43,42 @@ interface Trouble {
         };
     }
 
+    /** A trouble that is never healed. */
+    record ForGood(Trouble trouble) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return trouble.nodes();
+        }
+
+        @Override
+        public void begin(World world) {
+            trouble.begin(world);
+        }
+
+        @Override
+        public void end(World world) {}
+    }
+
+    /** The senders close a link on which more than this waits, and lose all of it. That is no fault of theirs. */
+    record ShortQueues(List<Integer> senders, long bytes) implements Trouble {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines(senders)
+                    .forEach(machine -> machine.port().queueLimits().add(bytes));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(senders)
+                    .forEach(machine -> machine.port().queueLimits().remove(bytes));
+        }
+    }
+
     /** The process is killed, or the machine loses power, and at the end it starts again on its own disk. */
     record Crash(List<Integer> nodes, boolean losesPower) implements Trouble {
         @Override

@@ -3,14 +3,12 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.core.edge.Tally.Mark;
-import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 /** Seeds that once failed. A seed's plan stays the same, though its run changes with the code. */
 class FailedSeedsTest {
     private static void passes(long seed) {
-        assertThat(Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1).violations())
-                .isEmpty();
+        assertThat(Simulation.run(RandomPlan.basic(seed), 1).violations()).isEmpty();
     }
 
     @Test
@@ -51,7 +49,7 @@ class FailedSeedsTest {
     /** It ran out of memory, with 3.3 million answers queued. */
     @Test
     void seed4010824AFloodOfPullsFillsEveryUplink() {
-        Result result = Simulation.run(RandomPlan.of(4_010_824, OptionalInt.empty()), 1);
+        Result result = Simulation.run(RandomPlan.basic(4_010_824), 1);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.EVENTS_SERVED)).isLessThan(500_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.node.core.edge.Tally;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RandomSeedsTest {
@@ -37,6 +38,20 @@ class RandomSeedsTest {
                         Tally.Mark.BLOCKS_FETCHED,
                         Tally.Mark.STARTS_AHEAD))
                 .allMatch(mark -> counts.of(mark) > 0);
+        assertThat(counts.of("links_overflowed")).isPositive();
+    }
+
+    @Test
+    void theSeedsThatCiRunsDrawEveryHardship() {
+        List<String> plans = LongStream.rangeClosed(1, 1_000)
+                .mapToObj(seed -> RandomPlan.of(seed, OptionalInt.empty()).toString())
+                .toList();
+        assertThat(plans)
+                .anyMatch(plan -> plan.contains("LostDisk") && plan.contains("Lie["))
+                .anyMatch(plan -> plan.contains("ForGood[trouble=Lie["))
+                .anyMatch(plan -> plan.contains("depth=8,"))
+                .anyMatch(plan -> plan.contains("ShortQueues"))
+                .anyMatch(plan -> plan.contains("HostileMembers"));
     }
 
     @Test

@@ -22,10 +22,12 @@ final class Link {
     private long heldSinceMicros;
     private long lastArrivalMicros;
     private long quietSinceMicros = Micros.NEVER;
+    private long queuedBytes;
+    private boolean hasOverflowed;
     private boolean isUp;
     private boolean hasSaidGoodbye;
 
-    /** What would arrive later than this had not left when the process died. Set only between windows. */
+    /** What would arrive later than this had not left when the link broke. That is always beyond the present window. */
     private long lostAfterMicros = Micros.NEVER;
 
     private Link(Port port, Port remote, @Nullable Link farEnd) {
@@ -65,12 +67,33 @@ final class Link {
         return isUp;
     }
 
+    /** As on a real node, a message of any size may join a queue that is not yet full. */
     void send(Letter letter) {
-        if (isClear()) {
-            transmit(letter);
-        } else {
-            whenClear(() -> transmit(letter));
+        boolean isLimited = port.queueLimits().areSet();
+        if (hasOverflowed || (isLimited && overflows())) {
+            return;
         }
+        int countedBytes = isLimited ? letter.sizeBytes() : 0;
+        queuedBytes += countedBytes;
+        if (isClear()) {
+            transmit(letter, countedBytes);
+        } else {
+            whenClear(() -> transmit(letter, countedBytes));
+        }
+    }
+
+    /** What had not left is lost. The sender hears of it later, since it is in the middle of sending. */
+    private boolean overflows() {
+        hasOverflowed = port.queueLimits().overflowAt(queuedBytes);
+        if (hasOverflowed) {
+            lostAfterMicros = nowMicros() + flightMicros();
+            port.agenda.at(nowMicros(), () -> {
+                if (port.holds(this)) {
+                    close();
+                }
+            });
+        }
+        return hasOverflowed;
     }
 
     private boolean isClear() {
@@ -92,11 +115,16 @@ final class Link {
         heldBack.add(sending);
     }
 
-    private void transmit(Letter letter) {
+    private void transmit(Letter letter, int countedBytes) {
         long flightMicros = flightMicros();
         long stallMicros =
                 Tcp.stallMicros(letter.sizeBytes(), port.conditions().loss(), flightMicros + oneWayMicros, port.random);
-        port.upload(letter, leftMicros -> post(leftMicros + flightMicros + stallMicros, new Delivery(letter)));
+        port.upload(letter, leftMicros -> {
+            post(leftMicros + flightMicros + stallMicros, new Delivery(letter));
+            if (countedBytes > 0) {
+                port.agenda.at(leftMicros, () -> queuedBytes -= countedBytes);
+            }
+        });
     }
 
     private void post(long arrivalMicros, Task arrival) {

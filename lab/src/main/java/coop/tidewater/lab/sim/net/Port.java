@@ -27,6 +27,7 @@ public final class Port {
     final int node;
     final Agenda agenda;
     final RandomGenerator random;
+    private final QueueLimits queueLimits = new QueueLimits();
     private final Lane uplink;
     private final Lane downlink;
     private final @Nullable Link[] links;
@@ -158,6 +159,10 @@ public final class Port {
 
     public void setConditions(Conditions conditions) {
         this.conditions = conditions;
+    }
+
+    public QueueLimits queueLimits() {
+        return queueLimits;
     }
 
     public Lane uplink() {

@@ -154,9 +154,11 @@ public final class Vouching {
         return vouch;
     }
 
+    /** A node that is set to check everything takes nobody's word. */
     public void receive(int peer, Vouch vouch) {
         int voucher = roster.creatorOf(peer);
-        if (context.peers().get(peer).holdsItsSeatIn(roster)
+        if (isShared
+                && context.peers().get(peer).holdsItsSeatIn(roster)
                 && vouch.epoch() == roster.epoch()
                 && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER
                 && vouchedSlots

@@ -1,0 +1,74 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Members without credits sign whatever costs the nodes most, and wait for no answer. Their actions go straight into the
+ * entry nodes' events, as a lying node would put them there, so it is the ledger that must bound them.
+ */
+record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSecond, long untilMicros)
+        implements Trouble {
+    private static final int POST_BYTES = 8_000;
+
+    enum Abuse {
+        /** Each number is a range of its own, which the account has to remember. */
+        SCATTERED_NUMBERS,
+        HIGHEST_NUMBERS,
+        NEW_SPACES,
+        LONG_POSTS,
+        /** Different actions under few numbers, at several nodes at once. */
+        SAME_NUMBERS
+    }
+
+    @Override
+    public List<Integer> nodes() {
+        return List.of();
+    }
+
+    @Override
+    public void begin(World world) {
+        world.machines(entryNodes)
+                .forEach(entry -> sendLater(world, entry, entry.random().split()));
+    }
+
+    @Override
+    public void end(World world) {}
+
+    private void sendLater(World world, Machine entry, RandomGenerator random) {
+        long nowMicros = entry.agenda().nowMicros();
+        long dueMicros =
+                nowMicros + 1 + Micros.ofSeconds(random.nextExponential() * entryNodes.size() / actionsPerSecond);
+        if (dueMicros < untilMicros) {
+            entry.agenda().at(dueMicros, () -> {
+                new Mole(world, entry)
+                        .smuggle(List.of(action(world, nowMicros, random).toItem()));
+                sendLater(world, entry, random);
+            });
+        }
+    }
+
+    private Action action(World world, long nowMicros, RandomGenerator random) {
+        int people = world.plan().population().people();
+        long signer = people + random.nextInt(Foundation.HOSTILE_MEMBERS);
+        long number = switch (abuse) {
+            case SCATTERED_NUMBERS -> random.nextLong(Action.MAX_NUMBER);
+            case HIGHEST_NUMBERS -> Action.MAX_NUMBER - random.nextInt(1_000);
+            case SAME_NUMBERS -> nowMicros / Micros.PER_SECOND;
+            case NEW_SPACES, LONG_POSTS -> nowMicros;
+        };
+        Operation operation = switch (abuse) {
+            case NEW_SPACES -> new Operation.CreateSpace("space " + number, true);
+            // Posts fail in a space that the signer has not joined.
+            case LONG_POSTS ->
+                random.nextBoolean()
+                        ? new Operation.Publish(random.nextInt(2), new byte[POST_BYTES])
+                        : new Operation.Join(0);
+            default -> new Operation.Transfer(random.nextInt(people), 1);
+        };
+        return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
+    }
+}

@@ -1,0 +1,135 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node comes back with an empty disk, and the first answer that it gets is a liar's. */
+class ForgedCertificatesTest {
+    private static final int LIAR = 0;
+    private static final int RETURNER = 3;
+    private static final BlsSignature FORGED = BlsSignature.of(new byte[BlsSignature.BYTES]);
+
+    private final Script script =
+            new Script(4).during(9.5, 10, new Trouble.LostDisk(List.of(RETURNER), Trouble.LostDisk.Loss.EMPTY));
+    private int forgeriesDelivered;
+
+    /** Had it believed in the liar's roster, no true block would ever verify for it again. */
+    @Test
+    void aChangeOfRosterThatNobodyCertifiedIsNotFollowed() {
+        Result result = script.moving(1, Membership.Kind.NEW_KEYS, 1)
+                .during(
+                        9.9,
+                        16,
+                        forging(message -> message instanceof Message.Epochs(List<EpochChange> changes)
+                                ? new Message.Epochs(changes.stream()
+                                        .map(this::toTheLiarsRoster)
+                                        .toList())
+                                : message))
+                .during(9.9, 16, new Wiretap(RETURNER, _ -> liarFirst(Message.Epochs.class)))
+                .run(16);
+        assertThat(forgeriesDelivered).isPositive();
+        assertThat(result.violations()).isEmpty();
+    }
+
+    /** The block is true, as honest peers offer it too. With the liar's certificate, no read that hangs from it would verify. */
+    @Test
+    void aSnapshotIsNotTakenWithACertificateThatDoesNotHold() {
+        var held = new ArrayList<Anchor>();
+        Result result = script.during(
+                        9.9,
+                        16,
+                        forging(message -> message instanceof Message.Offer offer
+                                ? new Message.Offer(
+                                        offer.newest().stream()
+                                                .map(this::withForgedCertificate)
+                                                .toList(),
+                                        offer.oldestHeight())
+                                : message))
+                .during(9.9, 16, new Wiretap(RETURNER, machine -> new Middleman() {
+                    private final Middleman network = liarFirst(Message.Offer.class);
+
+                    @Override
+                    public void incoming(int peer, Message message, Channel replica) {
+                        network.incoming(peer, message, replica);
+                        if (machine.books().hasState()) {
+                            held.addAll(machine.books().snapshots());
+                        }
+                    }
+                }))
+                .run(16);
+        assertThat(forgeriesDelivered).isPositive();
+        assertThat(held)
+                .isNotEmpty()
+                .noneMatch(
+                        block -> block.certificate().orElseThrow().aggregate().equals(FORGED));
+        assertThat(result.violations()).isEmpty();
+    }
+
+    private static Trouble forging(UnaryOperator<Message> forge) {
+        return new Trouble.Lie(List.of(LIAR), "forged certificates", _ -> new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, forge.apply(message));
+            }
+        });
+    }
+
+    /** A network that loses the honest answers of this kind until the liar's has come. */
+    private Middleman liarFirst(Class<? extends Message> kind) {
+        return new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (kind.isInstance(message) && peer == LIAR) {
+                    forgeriesDelivered++;
+                }
+                if (!kind.isInstance(message) || forgeriesDelivered > 0) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
+    }
+
+    private Anchor withForgedCertificate(Anchor block) {
+        return new Anchor(block.header(), block.certificate().map(real -> new Certificate(real.signers(), FORGED)));
+    }
+
+    /** The header and the roster agree with each other. Only the certificate is that of the true header. */
+    private EpochChange toTheLiarsRoster(EpochChange real) {
+        var roster = new Roster(
+                real.next().epoch(),
+                IntStream.range(0, 4)
+                        .mapToObj(
+                                seat -> CheapNotary.newKeysFor(seat, 100 + seat).seat())
+                        .toList());
+        BlockHeader last = real.lastBlock().header();
+        var header = new BlockHeader(
+                last.height(),
+                last.epoch(),
+                last.round(),
+                last.position(),
+                last.actionCount(),
+                last.timeMillis(),
+                last.previous(),
+                last.actionsRoot(),
+                last.bodyHash(),
+                last.stateRoot(),
+                last.eventsHash(),
+                Optional.of(roster.hash()));
+        return new EpochChange(new CertifiedHeader(header, real.lastBlock().certificate()), roster);
+    }
+}

@@ -1,0 +1,78 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A liar has honest nodes vouch for a good event, and gives one node a fork of it that holds a forgery. */
+class ForgedForkTest {
+    /** Not the next after the liar on the ring, as that is the node which checks its events. */
+    private static final int VICTIM = 2;
+
+    private @Nullable Event good;
+    private @Nullable Event forged;
+    private int vouchesForTheSlot;
+
+    @Test
+    void theWordGivenForOneForkIsNotTakenForAnother() {
+        Result result = new Script(4)
+                .withoutSuspension()
+                .during(3, 6, new Trouble.Lie(List.of(3), "a forged fork", this::forker))
+                .during(3, 6, new Wiretap(VICTIM, _ -> vouchCounter()))
+                .run(6);
+        assertThat(vouchesForTheSlot).isPositive();
+        assertThat(result.violations()).isEmpty();
+    }
+
+    private Middleman forker(Insider insider) {
+        return new Middleman() {
+            @Override
+            public void logged(Event event) {
+                if (good == null
+                        && insider.isOwn(event.ref())
+                        && !event.payload().isEmpty()) {
+                    byte[] action = event.payload().items().getFirst().bytes().clone();
+                    action[action.length - 1] ^= 1;
+                    good = event;
+                    forged = insider.sign(
+                            event.slot(), event.parents(), event.timeMillis(), Payload.of(List.of(new Item(action))));
+                }
+            }
+
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                boolean isSwapped = peer == VICTIM
+                        && good != null
+                        && message instanceof Sketch sketch
+                        && sketch.ref().equals(good.ref());
+                links.pass(peer, isSwapped ? Sketch.whole(forged) : message);
+            }
+        };
+    }
+
+    private Middleman vouchCounter() {
+        return new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (good != null
+                        && peer != good.creator()
+                        && message instanceof Vouch vouch
+                        && Arrays.binarySearch(vouch.slots(), good.ref().packedSlot()) >= 0) {
+                    vouchesForTheSlot++;
+                }
+                replica.pass(peer, message);
+            }
+        };
+    }
+}

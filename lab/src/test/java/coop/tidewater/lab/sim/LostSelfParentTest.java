@@ -1,0 +1,82 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.node.core.message.Message;
+import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.event.Event;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The network gives a node blocks and no events, until its floor has just passed its own newest event. Then it shows it
+ * the witnesses of the floor, and no more. An event on those would endorse in the round of the one that it can no longer
+ * name, and so could endorse another fork. {@link Conduct} sees to it that none is sent.
+ */
+class LostSelfParentTest {
+    private static final int VICTIM = 3;
+    private static final int DEPTH = 4;
+
+    private final List<Event> othersWitnesses = new ArrayList<>();
+    private long signedRound;
+    private int admittedAtTheFloor;
+
+    @Test
+    void aNodeWhoseNewestEventIsJustBelowItsFloorSignsNothingOnTheFloor() {
+        Result result = new Script(4)
+                .withDepth(DEPTH)
+                .during(2, 12, new Wiretap(0, _ -> recorder()))
+                .during(3, 12, new Wiretap(VICTIM, this::hostileNetwork))
+                .run(12);
+        assertThat(result.violations()).isEmpty();
+        assertThat(admittedAtTheFloor).isPositive();
+    }
+
+    private Middleman recorder() {
+        return new Middleman() {
+            @Override
+            public void logged(Event event) {
+                if (event.creator() != VICTIM && event.slot().isWitness()) {
+                    othersWitnesses.add(event);
+                }
+            }
+        };
+    }
+
+    private Middleman hostileNetwork(Machine victim) {
+        return new Middleman() {
+            private boolean hasShownTheFloor;
+
+            @Override
+            public void logged(Event event) {
+                if (hasShownTheFloor) {
+                    admittedAtTheFloor += event.round() == signedRound + 1 ? 1 : 0;
+                }
+            }
+
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                signedRound = hasShownTheFloor ? signedRound : victim.conduct().highestRound();
+                long lastRound = signedRound + 1 + DEPTH;
+                if (!hasShownTheFloor && victim.books().certified().round() == lastRound) {
+                    hasShownTheFloor = true;
+                    othersWitnesses.stream()
+                            .filter(event -> event.round() == signedRound + 1)
+                            .forEach(event -> replica.pass(event.creator(), Sketch.whole(event)));
+                }
+                if (message instanceof Message.Blocks(List<Block> blocks)) {
+                    replica.pass(
+                            peer,
+                            new Message.Blocks(blocks.stream()
+                                    .filter(block -> block.header().round() <= lastRound)
+                                    .toList()));
+                } else if (!(message instanceof Sketch || message instanceof Message.Offer)) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
+    }
+}
