@@ -47,3 +47,4 @@ meant to show, because it watched the height of the one node that was still catc
 - A liar may hand on parcels of old, well-signed actions, which honest nodes then carry.
 - Snapshots come only from seats of the roster that a node's ledger knows ([RECOVERY.md](../docs/RECOVERY.md), Limits).
 - If a node halts while its replica waits on 128 MiB of unwritten log, the supervisor's restart waits for ever.
+  (Mended since: `HaltTest`.)

@@ -107,6 +107,7 @@ public final class Node implements AutoCloseable {
         var log = new LogWriter(
                 recovery.log(),
                 threads.start("log"),
+                threads::isStopped,
                 mark -> loop.post(replica -> replica.synced(mark)),
                 data::ownEventIsDurable);
         var spotChecker = new SpotChecker(network, config.id(), new SecureRandom(), threads::halt);

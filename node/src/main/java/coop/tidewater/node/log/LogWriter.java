@@ -1,5 +1,7 @@
 package coop.tidewater.node.log;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import coop.tidewater.protocol.event.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,7 @@ public final class LogWriter {
     private static final int MAX_BACKLOG_BYTES = 128 << 20;
 
     private static final int EVENT_OVERHEAD_BYTES = 512;
+    private static final int STOP_CHECK_MILLIS = 100;
 
     /** Something that the writing thread does. */
     public interface Step {
@@ -33,6 +36,7 @@ public final class LogWriter {
 
     private final EventLog log;
     private final Executor thread;
+    private final BooleanSupplier hasStopped;
     private final LongConsumer synced;
     private final Step firstOwnEventSynced;
     private final Semaphore roomBytes = new Semaphore(MAX_BACKLOG_BYTES);
@@ -44,10 +48,11 @@ public final class LogWriter {
     private boolean hasAppendedOwn;
     private boolean hasSyncedOwn;
 
-    /** @param thread runs tasks in order, and none after one has failed */
-    public LogWriter(EventLog log, Executor thread, LongConsumer synced, Step firstOwnEventSynced) {
+    /** @param thread runs tasks in order, and none once it {@code hasStopped}, as it does after one has failed */
+    public LogWriter(EventLog log, Executor thread, BooleanSupplier hasStopped, LongConsumer synced, Step firstOwnEventSynced) {
         this.log = log;
         this.thread = thread;
+        this.hasStopped = hasStopped;
         this.synced = synced;
         this.firstOwnEventSynced = firstOwnEventSynced;
     }
@@ -78,7 +83,12 @@ public final class LogWriter {
     private void handOver() {
         int bytes = batch.stream().mapToInt(entry -> weightOf(entry.event())).sum();
         try {
-            roomBytes.acquire(bytes);
+            // A thread that has stopped makes no more room, and whoever closes the node waits for this one.
+            while (!roomBytes.tryAcquire(bytes, STOP_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+                if (hasStopped.getAsBoolean()) {
+                    throw new IllegalStateException("the event log has stopped");
+                }
+            }
         } catch (InterruptedException e) {
             throw new IllegalStateException("stopped while waiting for the disk", e);
         }
