@@ -3,8 +3,11 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.sheet.SheetRun;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Patience;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -43,24 +46,31 @@ final class Acting {
     /** For an operation that depends on what the ledger holds. */
     Optional<Outcome> perform(Function<Session, Operation> operation) throws IOException {
         Wallet.Key key = wallet().key(signer);
-        try (Session session = sending.online().open()) {
-            Action action = session.sign(key, operation.apply(session));
+        Home home = sending.online().home();
+        try (Session session = sending.online().openToSign(Patience.STANDARD)) {
+            Operation wanted = operation.apply(session);
+            Optional<Action> earlier =
+                    PendingFile.leftBehind(wallet(), key.secret().publicKey(), wanted);
+            if (earlier.isPresent()) {
+                home.warn("An earlier command signed the same, and never learnt what became of it."
+                        + " This one takes that action up, and signs no second.");
+            }
+            Action action = earlier.isPresent() ? earlier.get() : session.sign(key, wanted);
             if (signOnly) {
-                sending.online().home().say(HexFormat.of().formatHex(action.bytes()));
+                home.say(HexFormat.of().formatHex(action.bytes()));
                 return Optional.empty();
             }
             return Optional.of(sending.send(session, action));
         }
     }
 
-    /** @param asWell the user's word that the sheet is not an earlier one over again */
-    void perform(Sheet sheet, boolean asWell) throws IOException, InterruptedException {
+    void perform(Sheet sheet, RunOptions run) throws IOException, InterruptedException {
         if (signOnly || sending.namesReceiptFile()) {
             throw new CommandException("--sign-only and --receipt are for a single action, not a file");
         }
         Wallet.Key key = wallet().key(signer);
-        try (Session session = sending.online().open()) {
-            new SheetRun(sending.online().home(), session, key, sheet).perform(asWell);
+        try (Session session = sending.online().openToSign(Patience.BULK)) {
+            new SheetRun(sending.online().home(), session, key, sheet).perform(run.wishFor(sheet));
         }
     }
 

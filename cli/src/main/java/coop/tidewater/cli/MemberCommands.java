@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** What a member does with an account. */
@@ -27,8 +26,6 @@ final class MemberCommands {
     static final String ACCOUNT_HELP = "An account with its check digits, or the name of a key of yours.";
     static final String KEY_HELP = "A key's code, or the name of a key of yours.";
 
-    private static final String AS_WELL_HELP =
-            "Run the file though an earlier one had the same rows, or is unfinished.";
     private static final String RERUN_HELP =
             "A file is checked whole before any row is sent. If its run is cut short, repeat the command: no row is done twice.";
 
@@ -48,8 +45,8 @@ final class MemberCommands {
             long number = home.wallet().account(account);
             try (Session session = online.open()) {
                 Account found = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
-                home.say(AccountName.of(number) + " has " + Words.credits(found.balance()) + " (proved at position "
-                        + session.client().position() + ").");
+                home.say(AccountName.of(number) + " has " + Words.credits(found.balance()) + " (proved at "
+                        + session.asOf() + ").");
                 home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop()
                         + ", with the key " + found.key());
                 if (found.frozen()) {
@@ -78,8 +75,8 @@ final class MemberCommands {
         @Parameters(index = "1", arity = "0..1", paramLabel = "CREDITS", description = "A whole number.")
         private @Nullable Long amount;
 
-        @Option(names = "--as-well", description = AS_WELL_HELP)
-        private boolean asWell;
+        @Mixin
+        private RunOptions run;
 
         @Override
         public void perform() throws IOException, InterruptedException {
@@ -87,8 +84,9 @@ final class MemberCommands {
                 throw new CommandException("name either an account and the credits, or only a .csv file");
             }
             if (amount == null) {
-                acting.perform(Sheet.ofPayments(Path.of(recipient)), asWell);
+                acting.perform(Sheet.ofPayments(Path.of(recipient)), run);
             } else {
+                run.requireNone();
                 acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount));
             }
         }
@@ -109,14 +107,15 @@ final class MemberCommands {
                 description = {KEY_HELP, "Or a file with the column code."})
         private String key;
 
-        @Option(names = "--as-well", description = AS_WELL_HELP)
-        private boolean asWell;
+        @Mixin
+        private RunOptions run;
 
         @Override
         public void perform() throws IOException, InterruptedException {
             if (Sheet.isNamedBy(key)) {
-                acting.perform(Sheet.ofEnrolments(Path.of(key)), asWell);
+                acting.perform(Sheet.ofEnrolments(Path.of(key)), run);
             } else {
+                run.requireNone();
                 acting.openAccount(key, Operation.Enrol::new);
             }
         }

@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Patience;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,15 +29,27 @@ final class Online {
             description = "When to give up (default: ${DEFAULT-VALUE}).")
     private int timeoutSeconds;
 
+    @Option(names = "--accept-old", description = "If no node proves a current answer, show the newest, with its age.")
+    private boolean acceptsOld;
+
     Home home() {
         return home;
     }
 
     Session open() throws IOException {
+        return open(Patience.STANDARD, acceptsOld);
+    }
+
+    /** An old answer can make an action fail, but not do harm, and a wrong clock must not keep a member from paying. */
+    Session openToSign(Patience patience) throws IOException {
+        return open(patience, true);
+    }
+
+    private Session open(Patience patience, boolean mayBeOld) throws IOException {
         Wallet.Network known = home.wallet().network();
         var network = nodes.isEmpty()
                 ? known
                 : new Wallet.Network(known.id(), home.wallet().endpoints(nodes));
-        return new Session(home.wallet(), network, Duration.ofSeconds(timeoutSeconds));
+        return new Session(home, network, patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
     }
 }

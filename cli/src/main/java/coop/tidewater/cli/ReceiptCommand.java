@@ -2,11 +2,13 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.sheet.ReceiptLog;
 import coop.tidewater.cli.sheet.RunFolder;
+import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,8 +23,8 @@ final class ReceiptCommand implements Task {
     @Mixin
     private Online online;
 
-    @Parameters(index = "0", paramLabel = "FILE.csv", description = "The file that was paid or enrolled.")
-    private Path sheet;
+    @Parameters(index = "0", paramLabel = "RUN", description = "The run's name, or its file if it was given none.")
+    private String run;
 
     @Parameters(index = "1", paramLabel = "POSITION", description = "The row's position, from the run's results.")
     private long position;
@@ -32,19 +34,20 @@ final class ReceiptCommand implements Task {
 
     @Override
     public void perform() throws IOException {
+        String name = Sheet.isNamedBy(run) ? String.valueOf(Path.of(run).getFileName()) : run;
         var found = new ArrayList<ReceiptLog.Entry>();
-        ReceiptLog.read(RunFolder.of(online.home().wallet(), sheet).receiptsFile(), entry -> {
+        ReceiptLog.read(RunFolder.of(online.home().wallet(), name).receiptsFile(), entry -> {
             if (entry.receipt().position() == position) {
                 found.add(entry);
             }
         });
         if (found.isEmpty()) {
-            throw new CommandException(
-                    "the run of " + sheet.getFileName() + " has no receipt for position " + position);
+            throw new CommandException("the run \"" + name + "\" has no receipt for position " + position);
         }
         ReceiptLog.Entry entry = found.getFirst();
         try (Session session = online.open()) {
-            session.governance(); // Any read brings the chain of rosters, which the file includes.
+            // Any read brings the chain of rosters, which the file includes.
+            session.client().readNewest(new Query.OfGovernance()).join();
             ReceiptFile file = session.client().fileOf(entry.action(), entry.receipt());
             file.verify(session.client().verifier().network());
             WholeFile.write(out, file.bytes());

@@ -32,8 +32,7 @@ final class RosterCommands {
             Governance governance = session.governance();
             Roster roster = governance.roster();
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes. There are "
-                    + Words.credits(governance.supply()) + ". (Proved at position "
-                    + session.client().position() + ".)");
+                    + Words.credits(governance.supply()) + ". (Proved at " + session.asOf() + ".)");
             roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
             for (Proposal proposal : governance.proposals()) {
                 home.say("Proposal " + proposal.number() + ", to " + Words.of(proposal.change()) + ", is approved by "

@@ -2,17 +2,17 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
-import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -38,41 +38,43 @@ final class Sending {
         return online;
     }
 
-    /** The action is on disk before it is sent, so that whatever happens it can be sent again instead of done twice. */
+    /**
+     * The action is on disk before it is sent, and stays there until its fate is proved. A refusal proves nothing: the node
+     * may have passed the action on all the same.
+     */
     Outcome send(Session session, Action action) throws IOException {
         Home home = online.home();
-        Path pending = home.wallet()
-                .path()
-                .resolve("pending")
-                .resolve(action.id().toString().substring(0, 16) + ".action");
-        WholeFile.write(pending, HexFormat.of().formatHex(action.bytes()) + "\n");
-        Receipt receipt = await(session, action, pending);
-        home.say(Words.of(action, receipt));
-        Path file = Objects.requireNonNullElse(
-                receiptFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
-        WholeFile.write(file, session.client().fileOf(action, receipt).bytes());
-        Files.deleteIfExists(pending);
-        home.say("The receipt is verified, and saved in " + file);
-        if (!receipt.outcome().succeeded()) {
-            throw new CommandException(receipt.outcome().verdict().reason());
+        try (var pending = PendingFile.keep(home.wallet(), action)) {
+            Receipt receipt = await(session, action, pending);
+            home.say(Words.of(action, receipt));
+            Path file = Objects.requireNonNullElse(
+                    receiptFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
+            WholeFile.write(file, session.client().fileOf(action, receipt).bytes());
+            pending.settle();
+            home.say("The receipt is verified, and saved in " + file);
+            if (!receipt.outcome().succeeded()) {
+                throw new CommandException(receipt.outcome().verdict().reason());
+            }
+            return receipt.outcome();
         }
-        return receipt.outcome();
     }
 
-    private static Receipt await(Session session, Action action, Path pending) throws IOException {
+    private static Receipt await(Session session, Action action, PendingFile pending) throws IOException {
         try {
             return session.client().submit(action).join();
         } catch (CompletionException e) {
-            if (e.getCause() instanceof LedgerException failure
-                    && !failure.code().isRefusal()) {
-                throw new CommandException(
-                        failure.getMessage()
-                                + "\nDo not repeat the command: it might be done twice. This is always safe:\n"
-                                + "  commons send " + pending,
-                        failure);
+            String advice = "It may still be done. Repeat the command, which sends this same action again, or use:\n"
+                    + "  commons send " + pending.path();
+            if (e.getCause() instanceof ActionClosedException closed) {
+                if (closed.standing() == Standing.EXPIRED) {
+                    pending.settle();
+                    advice = "That is proved, so it is safe to repeat the command.";
+                } else {
+                    advice = "No node has its receipt. If 'commons statement' shows that it was not done, delete "
+                            + pending.path() + " and repeat the command.";
+                }
             }
-            Files.deleteIfExists(pending);
-            throw e;
+            throw new CommandException(Words.harmless(Words.explain(e)) + "\n" + advice, e);
         }
     }
 }

@@ -88,14 +88,14 @@ final class SpaceCommands {
         try (Session session = online.open()) {
             Space space = session.find(new Query.OfSpace(number), "space " + number);
             online.home()
-                    .say("Space %d, \"%s\", is %s. Members: %d. Posts: %d. (Proved at position %d.)"
+                    .say("Space %d, \"%s\", is %s. Members: %d. Posts: %d. (Proved at %s.)"
                             .formatted(
                                     number,
                                     Words.harmless(space.name()),
                                     space.open() ? "open" : "by invitation",
                                     space.members(),
                                     space.posts(),
-                                    session.client().position()));
+                                    session.asOf()));
             long next = space.newestPost();
             for (int shown = 0; shown < count && next != Post.NONE; shown++) {
                 WholePost whole = session.find(new Query.OfPost(next), "post " + next);

@@ -68,13 +68,13 @@ class SheetsTest {
         String rows = "\uFEFFNote,Credits,Account\r\n\"Smith, Bob\",600,1-95\r\n\r\nagain,400,1-95\r\n";
         write("may.csv", rows);
         assertThat(network.succeeds("pay @may.csv --as alice")).contains("2 of 2 rows done");
-        RunFolder run = RunFolder.of(network.wallet(), Path.of("may.csv"));
+        RunFolder run = RunFolder.of(network.wallet(), "may.csv");
         String results = Files.readString(run.resultsFile());
 
         // The funds are spent by now, and the receipts torn, yet the rerun finds the same answers.
         byte[] receipts = Files.readAllBytes(run.receiptsFile());
         Files.write(run.receiptsFile(), Arrays.copyOf(receipts, receipts.length / 3));
-        assertThat(network.succeeds("pay @may.csv --as alice")).contains("has 0 of 2 rows done", "2 of 2 rows done");
+        assertThat(network.fails("pay @may.csv --as alice")).contains("has 0 of 2 rows done", "2 of 2 rows done");
         assertThat(run.resultsFile()).hasContent(results);
         assertThat(network.succeeds("balance bob")).contains("2,000 credits");
 
@@ -86,8 +86,21 @@ class SheetsTest {
         write("june.csv", rows);
         network.succeeds("pay alice 1000 --as carol");
         assertThat(network.fails("pay @june.csv --as alice")).contains("very same rows");
-        network.succeeds("pay @june.csv --as alice --as-well");
+        network.succeeds("pay @june.csv --as alice --run June");
         assertThat(network.succeeds("balance bob")).contains("3,000 credits");
+    }
+
+    @Test
+    void aMonthlyJobIsToldThatItPaidNobodyUntilItNamesANewRun() throws IOException {
+        write("wages.csv", "account,credits\n1-95,10");
+        network.succeeds("pay @wages.csv --as alice");
+        assertThat(network.fails("pay @wages.csv --as alice")).contains("nothing new was done", "--run");
+
+        network.succeeds("pay @wages.csv --as alice --run wages,June");
+        assertThat(network.fails("pay @wages.csv --as alice --run wages,June")).contains("finished already");
+        assertThat(network.fails("pay @wages.csv --as alice --run ../keys")).contains("no slash");
+        network.succeeds("receipt wages,June 2 @june.receipt");
+        assertThat(network.succeeds("balance bob")).contains("1,020 credits");
     }
 
     @Test
@@ -101,7 +114,7 @@ class SheetsTest {
 
         killOnceReceiptsExceed(100_000);
         write("other.csv", "account,credits\n1-95,1");
-        assertThat(network.fails("pay @other.csv --as alice")).contains("big.csv is unfinished");
+        assertThat(network.fails("pay @other.csv --as alice")).contains("\"big.csv\" is unfinished");
         network.succeeds("pay carol 7 --as alice");
         killOnceReceiptsExceed(2_000_000);
 
@@ -122,7 +135,7 @@ class SheetsTest {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        Path receipts = RunFolder.of(network.wallet(), Path.of("big.csv")).receiptsFile();
+        Path receipts = RunFolder.of(network.wallet(), "big.csv").receiptsFile();
         while (run.isAlive() && receipts.toFile().length() <= bytes) {
             Thread.sleep(5);
         }
@@ -141,8 +154,9 @@ class SheetsTest {
         write("new.csv", "code\n" + String.join("\n", keys));
         assertThat(network.fails("enrol @new.csv --as alice")).contains("only a steward");
         network.succeeds("enrol @new.csv --as steward");
-        RunFolder run = RunFolder.of(network.wallet(), Path.of("new.csv"));
+        RunFolder run = RunFolder.of(network.wallet(), "new.csv");
         Files.delete(run.receiptsFile());
+        Files.delete(run.resultsFile());
         network.succeeds("enrol @new.csv --as steward");
 
         String account = Files.readAllLines(run.resultsFile()).getLast().split(",", -1)[1];

@@ -1,145 +1,176 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.failover.Failover;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.roster.Roster;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks one node after another until one proves an answer. Earlier attempts stay open, so a slow node can still win.
+ * Asks the nodes that a {@link Failover} names until one proves an answer, and decides when to stop. It runs on the client's
+ * one thread.
  *
- * <p>One node's "no" is never believed, since it may lie or lag. A lasting "no" ends the attempts only once more than two
- * thirds of the nodes have given it.
+ * <p>A node's "no" proves nothing, however many say it: the nodes that a client happens to know may all lie. Enough of them
+ * end the asking, but an action then has an unknown outcome, never a refusal.
  */
 final class Attempts<T> {
-    record Success<T>(T value, int node) {}
+    interface Ask<T> {
+        CompletableFuture<T> at(NodeClient node, boolean isRepeat, Runnable onTaken);
+    }
+
+    /** If this many give the same lasting "no", one of them is very likely honest. */
+    private static final int ENOUGH_NODES = 5;
+
+    /** How long a current answer is sought once there is an old one. A wrong clock makes every answer seem old. */
+    private static final long SEARCH_FOR_CURRENT_MILLIS = 3_000;
 
     private final List<NodeClient> nodes;
-    private final Function<NodeClient, CompletableFuture<T>> ask;
-    private final boolean changesState;
-    private final Patience patience;
-    private final ScheduledExecutorService timer;
-    private final CompletableFuture<Success<T>> result = new CompletableFuture<>();
+    private final Ask<T> ask;
+    private final boolean isAction;
+    private final ScheduledExecutorService thread;
+    private final CompletableFuture<T> result;
     private final BitSet waitingFor = new BitSet();
+    private final BitSet failed = new BitSet();
     private final Map<Code, BitSet> naysayers = new EnumMap<>(Code.class);
+    private final Failover failover;
 
-    private int nextNode;
-    private int failures;
+    private long deadlineMillis;
+    private boolean hasSent;
     private boolean mayHaveBeenTaken;
-    private boolean reachedAnyNode;
     private LedgerException telling = new LedgerException(Code.UNREACHABLE, "no node answered in time");
-    private @Nullable Future<?> nextAttempt;
+    private @Nullable Future<?> timer;
 
-    /** @param changesState whether the request can take effect even though no answer comes back */
     Attempts(
             List<NodeClient> nodes,
-            Function<NodeClient, CompletableFuture<T>> ask,
-            boolean changesState,
-            Patience patience,
-            ScheduledExecutorService timer) {
+            Ask<T> ask,
+            Failover failover,
+            long deadlineMillis,
+            ScheduledExecutorService thread,
+            CompletableFuture<T> result) {
         this.nodes = nodes;
         this.ask = ask;
-        this.changesState = changesState;
-        this.patience = patience;
-        this.timer = timer;
+        this.failover = failover;
+        this.isAction = failover.kind() == Failover.Kind.ACTION;
+        this.deadlineMillis = deadlineMillis;
+        this.thread = thread;
+        this.result = result;
     }
 
-    synchronized CompletableFuture<Success<T>> startAt(int node) {
-        nextNode = node;
-        Future<?> deadline = timer.schedule(this::giveUp, patience.giveUpAfter().toNanos(), TimeUnit.NANOSECONDS);
-        attempt();
-        return result.whenComplete((_, _) -> stop(deadline));
+    static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    private synchronized void attempt() {
-        if (result.isDone()) {
+    void proceed() {
+        cancelTimer();
+        long now = nowMillis();
+        if (result.isDone() || now >= deadlineMillis) {
+            giveUp();
             return;
         }
-        attemptAgainAfter(patience.askAnotherAfter());
-        int ahead = waitingFor.nextClearBit(nextNode);
-        int node = ahead < nodes.size() ? ahead : waitingFor.nextClearBit(0);
-        if (node < nodes.size()) {
-            nextNode = node + 1;
-            waitingFor.set(node);
-            ask.apply(nodes.get(node)).whenComplete((value, failure) -> {
-                if (failure == null) {
-                    result.complete(new Success<>(value, node));
-                } else {
-                    failed(node, (LedgerException) failure);
-                }
-            });
-        }
+        List<Integer> chosen = failover.poll(now);
+        long wakeMillis = Math.min(failover.dueMillis(), deadlineMillis);
+        timer = thread.schedule(this::proceed, wakeMillis - now, TimeUnit.MILLISECONDS);
+        chosen.forEach(this::send);
     }
 
-    private synchronized void failed(int node, LedgerException failure) {
+    private void send(int node) {
+        boolean isRepeat = hasSent;
+        hasSent = true;
+        waitingFor.set(node);
+        ask.at(nodes.get(node), isRepeat, () -> failover.acknowledged(node, nowMillis()))
+                .whenComplete((value, failure) -> {
+                    if (result.isDone()) {
+                        return;
+                    }
+                    if (failure == null) {
+                        cancelTimer();
+                        failover.answered(node, nowMillis());
+                        result.complete(value);
+                    } else {
+                        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                        failed(node, (LedgerException) Objects.requireNonNull(cause));
+                    }
+                });
+    }
+
+    private void failed(int node, LedgerException failure) {
+        long now = nowMillis();
         waitingFor.clear(node);
-        reachedAnyNode |= failure.code() != Code.UNREACHABLE;
-        mayHaveBeenTaken |= changesState && !failure.code().isRefusal();
-        if (weight(failure) >= weight(telling)) {
+        failed.set(node);
+        failover.failed(node, failure.retryAfterMillis(), now);
+        mayHaveBeenTaken |= isAction && !failure.code().isRefusal();
+        if (saysMore(failure, telling)) {
             telling = failure;
         }
-        if (isFinal(node, failure)) {
-            result.completeExceptionally(telling instanceof ActionClosedException ? telling : failure);
-        } else if (!result.isDone()) {
-            boolean triedAll = ++failures % nodes.size() == 0;
-            attemptAgainAfter(triedAll ? patience.askAnotherAfter().dividedBy(2) : Duration.ZERO);
+        if (failure instanceof OutdatedException) {
+            deadlineMillis = Math.min(deadlineMillis, now + SEARCH_FOR_CURRENT_MILLIS);
         }
+        if (isLastWord(node, failure)) {
+            deadlineMillis = now;
+        }
+        proceed();
     }
 
-    private boolean isFinal(int node, LedgerException failure) {
+    private boolean isLastWord(int node, LedgerException failure) {
         if (failure instanceof ActionClosedException closed && closed.standing() == Standing.EXPIRED) {
             return true;
         }
-        if (failure.code().isPassing()) {
+        if (telling instanceof OutdatedException) {
+            return failed.cardinality() == nodes.size()
+                    || (failure instanceof OutdatedException && agreeing(node, failure) >= ENOUGH_NODES);
+        }
+        if (!failure.isLasting()) {
             return false;
         }
         // Even a proof that the number is used is not the last word: that node may be keeping the receipt back.
+        boolean isContradicted = isAction && (mayHaveBeenTaken || !waitingFor.isEmpty());
+        return agreeing(node, failure) >= Math.min(ENOUGH_NODES, Roster.supermajority(nodes.size()))
+                && (telling instanceof ActionClosedException || !isContradicted);
+    }
+
+    private int agreeing(int node, LedgerException failure) {
         BitSet agreeing = naysayers.computeIfAbsent(failure.code(), _ -> new BitSet());
         agreeing.set(node);
-        boolean contradicted = changesState && (mayHaveBeenTaken || !waitingFor.isEmpty());
-        return agreeing.cardinality() >= Roster.supermajority(nodes.size())
-                && (telling instanceof ActionClosedException || !contradicted);
+        return agreeing.cardinality();
     }
 
-    /** Which failure says the most, if none is final. */
+    private static boolean saysMore(LedgerException failure, LedgerException other) {
+        if (failure instanceof OutdatedException one && other instanceof OutdatedException another) {
+            return one.block().height() >= another.block().height();
+        }
+        return weight(failure) >= weight(other);
+    }
+
+    /** What is proved says more than what is only said. */
     private static int weight(LedgerException failure) {
-        if (failure instanceof ActionClosedException closed) {
-            return closed.standing() == Standing.EXPIRED ? 3 : 2;
-        }
-        return failure.code() == Code.UNREACHABLE ? 0 : 1;
+        return switch (failure) {
+            case ActionClosedException closed -> closed.standing() == Standing.EXPIRED ? 4 : 3;
+            case OutdatedException _ -> 3;
+            default -> failure.code() == Code.UNREACHABLE ? 0 : failure.isLasting() ? 2 : 1;
+        };
     }
 
-    /** A node that was reached may have the action whatever it said, so only "unreachable" counts as refused here. */
-    private synchronized void giveUp() {
-        boolean unknown = changesState && (reachedAnyNode || !waitingFor.isEmpty());
-        if (unknown && !(telling instanceof ActionClosedException)) {
-            String last = reachedAnyNode ? " (" + telling.getMessage() + ")" : "";
-            telling = new LedgerException(Code.OUTCOME_UNKNOWN, "no node gave a receipt in time" + last);
-        }
-        result.completeExceptionally(telling);
+    /** Even an action that reached nobody now may have been sent before, by this program or another. */
+    private void giveUp() {
+        result.completeExceptionally(
+                isAction && !(telling instanceof ActionClosedException)
+                        ? LedgerException.unknownAfter(telling)
+                        : telling);
     }
 
-    private void attemptAgainAfter(Duration delay) {
-        if (nextAttempt != null) {
-            nextAttempt.cancel(false);
-        }
-        nextAttempt = timer.schedule(this::attempt, delay.toNanos(), TimeUnit.NANOSECONDS);
-    }
-
-    private synchronized void stop(Future<?> deadline) {
-        deadline.cancel(false);
-        if (nextAttempt != null) {
-            nextAttempt.cancel(false);
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
         }
     }
 }

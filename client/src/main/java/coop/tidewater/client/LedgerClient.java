@@ -1,8 +1,12 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.failover.Failover.Kind;
+import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
@@ -10,18 +14,20 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /**
  * A client of a whole network. It trusts only the genesis hash: it verifies every answer, turns to another node when
- * one is silent, refuses or lies, and never lets a read go backward. It is thread-safe.
+ * one is silent, refuses or lies, and never lets a read go backward or an old answer pass for the present. It is thread-safe.
  *
  * {@snippet :
  * try (var client = new LedgerClient(network, addresses)) {
@@ -33,13 +39,17 @@ import java.util.function.ToLongFunction;
  * <p>Futures fail with a {@link LedgerException}, and complete on the client's own thread: do not block there.
  */
 public final class LedgerClient implements AutoCloseable {
+    private static final LedgerException CLOSED = new LedgerException(Code.OUTCOME_UNKNOWN, "the client was closed");
+
     private final Transport transport = new Transport(1);
     private final Verifier verifier;
     private final List<NodeClient> nodes;
     private final Patience patience;
     private final AtomicLong position = new AtomicLong();
     private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
-    private volatile int lastGoodNode;
+    private final LedgerClock clock = new LedgerClock();
+    /** Only the transport's one thread touches it. */
+    private final FailoverPolicy policy;
 
     /** @param addresses of nodes' APIs, without TLS, the preferred one first */
     public LedgerClient(Hash network, List<InetSocketAddress> addresses) {
@@ -62,9 +72,14 @@ public final class LedgerClient implements AutoCloseable {
         this.verifier = new Verifier(network);
         this.nodes = endpoints.stream()
                 .distinct()
-                .map(endpoint -> transport.connect(endpoint, verifier))
+                .map(endpoint -> transport.connectAcknowledged(endpoint, verifier))
                 .toList();
         this.patience = patience;
+        this.policy = new FailoverPolicy(
+                nodes.size(),
+                nodes.size(),
+                patience.askAnotherAfter().toMillis(),
+                ThreadLocalRandom.current().nextInt());
     }
 
     /** The highest position that this client has seen. No read that starts from now on reflects a lower one. */
@@ -78,34 +93,67 @@ public final class LedgerClient implements AutoCloseable {
     }
 
     /**
-     * Waits for the action's receipt. After {@link Code#OUTCOME_UNKNOWN} submit the same action again; a new one might be
-     * applied as well.
+     * Waits for the action's receipt. It fails in only two ways. An {@link ActionClosedException} is proved. Anything else,
+     * a refusal by every node included, is {@link Code#OUTCOME_UNKNOWN}, with what the nodes said as its cause: keep the
+     * action, and submit it again, since a new one might be applied as well.
      */
     public CompletableFuture<Receipt> submit(Action action) {
-        var wasSent = new AtomicBoolean();
         return attempt(
-                node -> wasSent.getAndSet(true) ? node.repeat(action) : node.submit(action), true, Receipt::position);
+                Kind.ACTION,
+                (node, isRepeat, onTaken) ->
+                        node.submit(action, isRepeat, onTaken).thenApply(this::seen));
     }
 
     public CompletableFuture<Receipt> receipt(Hash actionId) {
-        return attempt(node -> node.receipt(actionId), false, Receipt::position);
+        return attempt(Kind.READ, (node, _, _) -> node.receipt(actionId).thenApply(this::seen));
     }
 
+    /** Fails with an {@link OutdatedException} if no node proves an answer younger than {@link LedgerClock#MAX_AGE}. */
     public <T> CompletableFuture<Reading<T>> read(Query<T> query) {
-        return attempt(node -> node.read(query, position()), false, Reading::position);
+        return attempt(
+                Kind.READ,
+                (node, _, _) -> node.read(query, position()).thenApply(reading -> {
+                    saw(reading.block());
+                    Duration age = clock.ageOf(reading.block());
+                    if (age.compareTo(LedgerClock.MAX_AGE) > 0) {
+                        throw new OutdatedException(reading, age);
+                    }
+                    return reading;
+                }));
     }
 
-    /** Reads the account, to see that the key speaks for it and which numbers are free. */
+    /** The same, but it gives the newest answer however old that is. Show its time with it. */
+    @SuppressWarnings("unchecked") // The exception holds the answer to this very query.
+    public <T> CompletableFuture<Reading<T>> readNewest(Query<T> query) {
+        return read(query)
+                .exceptionallyCompose(failure -> failure instanceof OutdatedException old
+                        ? CompletableFuture.completedFuture((Reading<T>) old.reading())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Reads the account, to see that the key speaks for it and which numbers are free. An old answer will do if there is no
+     * other, so that a wrong clock locks nobody out: at worst the number is taken, and the action is turned away.
+     */
     public CompletableFuture<Member> member(long account, SigningKey key) {
-        return read(new Query.OfAccount(account)).thenApply(reading -> {
+        return readNewest(new Query.OfAccount(account)).thenApply(reading -> {
             Account found = reading.value()
                     .filter(candidate -> candidate.key().equals(key.publicKey()))
                     .orElseThrow(() -> new LedgerException(
                             Code.WRONG_KEY,
-                            "as of position " + reading.position() + ", account " + AccountName.of(account)
-                                    + (reading.value().isEmpty() ? " does not exist" : " has another key")));
-            return new Member(verifier.network(), account, key, found.used().next());
+                            "as of position %d, at %s, account %s %s"
+                                    .formatted(
+                                            reading.position(),
+                                            Instant.ofEpochSecond(
+                                                    reading.block().timeMillis() / 1000),
+                                            AccountName.of(account),
+                                            reading.value().isEmpty() ? "does not exist" : "has another key")));
+            return new Member(verifier.network(), account, key, found.used().next(), clock);
         });
+    }
+
+    public LedgerClock clock() {
+        return clock;
     }
 
     /** All that is needed to check, offline, a receipt that this client has given. */
@@ -115,10 +163,7 @@ public final class LedgerClient implements AutoCloseable {
 
     /** All that is needed to check, offline, that the convicted node lied. */
     public CompletableFuture<EvidenceFile> evidenceFor(Governance.Conviction conviction) {
-        return attempt(
-                        node -> node.block(conviction.height()),
-                        false,
-                        block -> block.header().position())
+        return this.<Block>attempt(Kind.READ, (node, _, _) -> node.block(conviction.height()))
                 .thenApply(block -> BlockBody.of(block).evidence().stream()
                         .map(evidence -> new EvidenceFile(verifier.lineage(evidence.epoch()), evidence))
                         .filter(file ->
@@ -136,26 +181,38 @@ public final class LedgerClient implements AutoCloseable {
         return nodes;
     }
 
+    private Receipt seen(Receipt receipt) {
+        saw(receipt.block().header());
+        return receipt;
+    }
+
+    private void saw(BlockHeader block) {
+        haveSeen(block.position());
+        clock.saw(block);
+    }
+
     @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, as is wanted.
-    private <T> CompletableFuture<T> attempt(
-            Function<NodeClient, CompletableFuture<T>> ask, boolean changesState, ToLongFunction<T> positionOf) {
-        CompletableFuture<T> result = new Attempts<>(nodes, ask, changesState, patience, transport.timer())
-                .startAt(lastGoodNode)
-                .thenApply(success -> {
-                    lastGoodNode = success.node();
-                    haveSeen(positionOf.applyAsLong(success.value()));
-                    return success.value();
-                });
+    private <T> CompletableFuture<T> attempt(Kind kind, Attempts.Ask<T> ask) {
+        var result = new CompletableFuture<T>();
         open.add(result);
         result.whenComplete((_, _) -> open.remove(result));
+        ScheduledExecutorService thread = transport.timer();
+        try {
+            thread.execute(() -> {
+                long now = Attempts.nowMillis();
+                long deadline = now + patience.giveUpAfter().toMillis();
+                new Attempts<>(nodes, ask, policy.begin(kind, now), deadline, thread, result).proceed();
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(CLOSED);
+        }
         return result;
     }
 
     /** Requests that are still open fail with an unknown outcome. */
     @Override
     public void close() {
-        open.forEach(result ->
-                result.completeExceptionally(new LedgerException(Code.OUTCOME_UNKNOWN, "the client was closed")));
+        open.forEach(result -> result.completeExceptionally(CLOSED));
         transport.close();
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.api.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** A request got no verified answer. It carries no stack trace: under overload there are thousands a second. */
 public class LedgerException extends RuntimeException {
@@ -9,7 +10,11 @@ public class LedgerException extends RuntimeException {
     private final transient Problem problem;
 
     public LedgerException(Problem problem) {
-        super(null, null, false, false);
+        this(problem, null);
+    }
+
+    private LedgerException(Problem problem, @Nullable LedgerException cause) {
+        super(null, cause, false, false);
         this.problem = problem;
     }
 
@@ -19,6 +24,22 @@ public class LedgerException extends RuntimeException {
 
     static LedgerException forged(String detail) {
         return new LedgerException(Problem.Code.FORGED, detail);
+    }
+
+    /** @param lastWord becomes the cause */
+    static LedgerException unknownAfter(LedgerException lastWord) {
+        String detail = "no node gave a receipt (" + lastWord.getMessage() + ")";
+        return new LedgerException(new Problem(Problem.Code.OUTCOME_UNKNOWN, detail), lastWord);
+    }
+
+    /** If the node is honest, asking again will not help. */
+    boolean isLasting() {
+        return !code().isPassing();
+    }
+
+    long retryAfterMillis() {
+        boolean asksForPause = code() == Problem.Code.TOO_MANY || code() == Problem.Code.OVERLOADED;
+        return asksForPause ? 1000L * Problem.RETRY_AFTER_SECONDS : 0;
     }
 
     public Problem problem() {

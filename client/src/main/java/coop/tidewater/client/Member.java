@@ -19,8 +19,15 @@ public final class Member {
     private final long account;
     private final SigningKey key;
     private final AtomicLong nextNumber;
+    private final LedgerClock clock;
 
+    /** For signing with no node at hand, by the device's clock alone. Otherwise use {@link LedgerClient#member}. */
     public Member(Hash network, long account, SigningKey key, long nextNumber) {
+        this(network, account, key, nextNumber, new LedgerClock());
+    }
+
+    public Member(Hash network, long account, SigningKey key, long nextNumber, LedgerClock clock) {
+        this.clock = clock;
         this.network = network;
         this.account = account;
         this.key = key;
@@ -35,12 +42,8 @@ public final class Member {
         return nextNumber.get();
     }
 
-    /**
-     * The expiry also makes the bytes new. Without it, a node that showed an old state could have the member sign last
-     * month's payment again, and then pass off last month's receipt.
-     */
     public Action sign(Operation operation) {
-        long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
+        long expiryMillis = clock.expiryAfter(LIFETIME);
         return Action.sign(network, account, key, nextNumber.getAndIncrement(), expiryMillis, operation);
     }
 }

@@ -1,13 +1,22 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.failover.FailoverPolicy;
 import java.time.Duration;
 
 /**
  * How long a {@link LedgerClient} waits.
  *
- * @param askAnotherAfter for one node, before it also asks the next
+ * @param askAnotherAfter at least, for a node that is silent, before it also asks others
  * @param giveUpAfter in all
  */
 public record Patience(Duration askAnotherAfter, Duration giveUpAfter) {
-    public static final Patience STANDARD = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(90));
+    public static final Patience STANDARD =
+            new Patience(Duration.ofMillis(FailoverPolicy.LEAST_PATIENCE_MILLIS), Duration.ofSeconds(90));
+
+    /** For a sender with thousands of actions open, which wait behind each other: copies would only add to the load. */
+    public static final Patience BULK = new Patience(Duration.ofSeconds(2), STANDARD.giveUpAfter());
+
+    public Patience givingUpAfter(Duration limit) {
+        return new Patience(askAnotherAfter, limit);
+    }
 }

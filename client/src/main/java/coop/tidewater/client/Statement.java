@@ -58,7 +58,7 @@ public final class Statement implements AutoCloseable {
      */
     public long read(long after, Consumer<Entry> reader) throws InterruptedException {
         // The read also brings every roster up to its position.
-        long newest = client.read(new Query.OfAccount(account)).join().position();
+        long newest = client.readNewest(new Query.OfAccount(account)).join().position();
         for (long through = newest; through > after; ) {
             Page page = fromAnyNode(after, through);
             page.entries().forEach(reader);

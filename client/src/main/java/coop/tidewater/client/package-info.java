@@ -3,11 +3,11 @@
  *
  * <pre>
  * A member           Member, AccountName, Reading, Statement
- * A whole network    LedgerClient, Attempts, Patience
+ * A whole network    LedgerClient, Attempts, Patience, LedgerClock; failover/ decides whom to ask
  * One node           NodeClient, Connection, Call, Endpoint, Transport
  * What to believe    Verifier, Checks
  * Checking offline   ReceiptFile, EvidenceFile, Lineage
- * Failures           LedgerException, ActionClosedException, StaleAnswerException
+ * Failures           LedgerException, ActionClosedException, StaleAnswerException, OutdatedException
  * </pre>
  */
 package coop.tidewater.client;

@@ -34,7 +34,7 @@ public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading
 
     public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> nodes) {
         try (var client = LedgerClient.of(genesis.hash(), nodes, new Patience(TIMEOUT.dividedBy(5), TIMEOUT))) {
-            Optional<Reading<Governance>> newest = client.read(new Query.OfGovernance())
+            Optional<Reading<Governance>> newest = client.readNewest(new Query.OfGovernance())
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join();

@@ -23,7 +23,7 @@ final class RunSender {
     private static final int MAX_IN_FLIGHT = 20_000;
     /** Below the wait after which the client sends a copy to another node, which would only add to the load. */
     private static final Duration PROMPT =
-            Patience.STANDARD.askAnotherAfter().multipliedBy(3).dividedBy(4);
+            Patience.BULK.askAnotherAfter().multipliedBy(3).dividedBy(4);
 
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
 

@@ -21,15 +21,25 @@ import java.util.stream.IntStream;
 
 /** Does each row of a {@link Sheet} once, however often it is killed and started again. {@link RunPlan} says why. */
 public record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) {
-    /** @param asWell the user's word that the sheet is not an earlier one over again */
-    public void perform(boolean asWell) throws IOException, InterruptedException {
-        RunFolder folder = RunFolder.of(home.wallet(), sheet.file());
+    static final String HOW_TO_BEGIN = "To make a new run, give it a new name with --run";
+
+    /**
+     * @param name tells a new run from one that is resumed. The rows cannot, since next month's may be the same.
+     * @param isNamed the user chose the name, and did not leave it to the file's
+     * @param asWell the user's word that the sheet is not an unfinished one over again
+     */
+    public record Wish(String name, boolean isNamed, boolean asWell) {}
+
+    /** It throws unless every row is done, and this very command has brought the run to its end. */
+    public void perform(Wish wish) throws IOException, InterruptedException {
+        RunFolder folder = RunFolder.of(home.wallet(), wish.name());
         try (var _ = folder.lock()) {
             Optional<RunPlan> earlier = folder.plan();
-            RunPlan plan = earlier.isPresent() ? resume(earlier.get()) : begin(folder, asWell);
+            RunPlan plan = earlier.isPresent() ? resume(folder, earlier.get()) : begin(folder, wish);
+            Optional<Long> finishedMillis = folder.finishedMillis();
             RunResults results = resultsSoFar(folder, plan);
             if (earlier.isPresent()) {
-                home.say("This file was begun before, and has " + results.summary() + ".");
+                home.say("This run was begun before, and has " + results.summary() + ".");
             }
             try (var log = new ReceiptLog(folder.receiptsFile())) {
                 new RunSender(session.client(), results, log, home::say)
@@ -37,6 +47,11 @@ public record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) 
             }
             results.write(folder.resultsFile());
             String ending = results.summary() + ". Each row's result is in " + folder.resultsFile();
+            if (finishedMillis.isPresent()) {
+                throw new CommandException(
+                        "nothing new was done, because " + folder.title() + " was finished already by "
+                                + Words.time(finishedMillis.get()) + ", with " + ending + "\n" + HOW_TO_BEGIN);
+            }
             if (!results.areAllDone()) {
                 throw new CommandException(ending);
             }
@@ -44,29 +59,27 @@ public record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) 
         }
     }
 
-    private RunPlan begin(RunFolder folder, boolean asWell) throws IOException {
+    private RunPlan begin(RunFolder folder, Wish wish) throws IOException {
         long account = session.accountOf(key);
         Hash fingerprint = sheet.fingerprint();
-        if (!asWell) {
-            folder.refuseLookalikes(account, fingerprint);
-        }
+        folder.refuseLookalikes(account, fingerprint, wish);
         checkRecipients();
         checkMeans(signer(account), _ -> true);
         int count = sheet.rows().size();
         long highestNumber = session.reserveNumbers(account, key, count) + count - 1;
-        long expiryMillis = System.currentTimeMillis() + RunPlan.LIFETIME.toMillis();
+        long expiryMillis = session.client().clock().expiryAfter(RunPlan.LIFETIME);
         var plan = new RunPlan(network(), account, fingerprint, highestNumber, expiryMillis);
         plan.write(folder.planFile());
         return plan;
     }
 
-    private RunPlan resume(RunPlan plan) {
+    private RunPlan resume(RunFolder folder, RunPlan plan) {
         if (!plan.network().equals(network())
                 || plan.account() != session.accountOf(key)
                 || !plan.sheet().equals(sheet.fingerprint())) {
-            throw new CommandException("a file called " + sheet.file().getFileName()
-                    + " was run before, with other rows or for another account. To finish that run, put the file back as it was."
-                    + " To make a new one, give the file a new name");
+            throw new CommandException(folder.title()
+                    + " was made with other rows or for another account. To finish it, put the file back as it was. "
+                    + HOW_TO_BEGIN);
         }
         // One reading gives both the balance and the numbers used, so a row that is paid and has no receipt yet is not
         // counted.

@@ -21,6 +21,12 @@ public final class Home {
         return new Wallet(folder);
     }
 
+    /** Not among the output that a program may be reading. */
+    public void warn(String line) {
+        command.commandLine().getErr().println("note: " + line);
+        command.commandLine().getErr().flush();
+    }
+
     public void say(String line) {
         command.commandLine().getOut().println(line);
         command.commandLine().getOut().flush();

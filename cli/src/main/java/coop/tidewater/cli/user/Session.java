@@ -1,6 +1,7 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
@@ -17,15 +18,19 @@ import java.util.Optional;
 public final class Session implements AutoCloseable {
     private static final String POSITION = "position";
 
+    private final Home home;
     private final Wallet wallet;
     private final Hash network;
     private final LedgerClient client;
+    private final boolean acceptsOld;
+    private boolean hasWarned;
 
-    public Session(Wallet wallet, Wallet.Network network, Duration timeout) throws IOException {
-        this.wallet = wallet;
+    public Session(Home home, Wallet.Network network, Patience patience, boolean acceptsOld) throws IOException {
+        this.home = home;
+        this.wallet = home.wallet();
         this.network = network.id();
-        this.client = LedgerClient.of(
-                network.id(), network.nodes(), new Patience(Patience.STANDARD.askAnotherAfter(), timeout));
+        this.acceptsOld = acceptsOld;
+        this.client = LedgerClient.of(network.id(), network.nodes(), patience);
         client.haveSeen(wallet.update(network.id(), POSITION, seen -> seen));
     }
 
@@ -34,15 +39,41 @@ public final class Session implements AutoCloseable {
     }
 
     public <T> Reading<T> read(Query<T> query) {
-        return client.read(query).join();
+        Reading<T> reading = client.readNewest(query).join();
+        checkAge();
+        return reading;
+    }
+
+    /** When the newest answer was true, as in "position 7, 2027-01-05T13:00:00Z, 2 s ago". */
+    public String asOf() {
+        long millis = client.clock().newestBlockMillis();
+        return "position " + client.position() + ", " + Words.time(millis) + ", " + Words.age(age());
+    }
+
+    private Duration age() {
+        return Duration.ofMillis(System.currentTimeMillis() - client.clock().newestBlockMillis());
+    }
+
+    private void checkAge() {
+        Duration age = age();
+        if (age.abs().compareTo(LedgerClock.MAX_AGE) <= 0 || hasWarned) {
+            return;
+        }
+        String doubt = age.isNegative()
+                ? "the newest answer is of " + asOf()
+                        + ". Either this device's clock is behind, or the network's is ahead."
+                : "no node proved a current answer; the newest is of " + asOf()
+                        + ". The nodes that were asked lag or lie, or the network stands still, or this device's clock is ahead.";
+        if (age.isPositive() && !acceptsOld) {
+            throw new CommandException(doubt + " To see that answer all the same, add --accept-old");
+        }
+        home.warn(doubt);
+        hasWarned = true;
     }
 
     /** @param what is named if it is proved not to exist */
     public <T> T find(Query<T> query, String what) {
-        Reading<T> reading = read(query);
-        return reading.value()
-                .orElseThrow(
-                        () -> new CommandException("as of position " + reading.position() + " there is no " + what));
+        return read(query).value().orElseThrow(() -> new CommandException("as of " + asOf() + ", there is no " + what));
     }
 
     public Governance governance() {
@@ -51,7 +82,8 @@ public final class Session implements AutoCloseable {
 
     public Action sign(Wallet.Key key, Operation operation) throws IOException {
         long account = accountOf(key);
-        return new Member(network, account, key.secret(), reserveNumbers(account, key, 1)).sign(operation);
+        return new Member(network, account, key.secret(), reserveNumbers(account, key, 1), client.clock())
+                .sign(operation);
     }
 
     public long accountOf(Wallet.Key key) {
@@ -61,6 +93,7 @@ public final class Session implements AutoCloseable {
     /** Gives the first of them. */
     public long reserveNumbers(long account, Wallet.Key key, int count) throws IOException {
         long free = client.member(account, key.secret()).join().nextNumber();
+        checkAge();
         // Another command may have signed with the next number, and not have its receipt yet.
         return wallet.update(network, "next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;
     }

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -124,6 +125,17 @@ public final class Words {
 
     public static String time(long millis) {
         return Instant.ofEpochSecond(millis / 1000).toString();
+    }
+
+    /** As in "3 h ago", or "5 min ahead of this device's clock". */
+    public static String age(Duration age) {
+        Duration size = age.abs();
+        String amount = size.toDays() >= 2
+                ? size.toDays() + " days"
+                : size.toHours() >= 2
+                        ? size.toHours() + " h"
+                        : size.toMinutes() >= 2 ? size.toMinutes() + " min" : size.toSeconds() + " s";
+        return amount + (age.isNegative() && size.toSeconds() > 0 ? " ahead of this device's clock" : " ago");
     }
 
     /** Others' text must not be able to move the cursor, or to pass for a line of ours. */

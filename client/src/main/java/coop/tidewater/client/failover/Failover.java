@@ -69,6 +69,10 @@ public final class Failover {
         this.restUntilMillis = nowMillis;
     }
 
+    public Kind kind() {
+        return kind;
+    }
+
     /** The nodes to ask now. It may be called at any time. */
     public List<Integer> poll(long nowMillis) {
         if (nowMillis < dueMillis()) {

@@ -1,7 +1,5 @@
 package coop.tidewater.node.log;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeUnit;
 import coop.tidewater.protocol.event.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +9,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -49,7 +49,8 @@ public final class LogWriter {
     private boolean hasSyncedOwn;
 
     /** @param thread runs tasks in order, and none once it {@code hasStopped}, as it does after one has failed */
-    public LogWriter(EventLog log, Executor thread, BooleanSupplier hasStopped, LongConsumer synced, Step firstOwnEventSynced) {
+    public LogWriter(
+            EventLog log, Executor thread, BooleanSupplier hasStopped, LongConsumer synced, Step firstOwnEventSynced) {
         this.log = log;
         this.thread = thread;
         this.hasStopped = hasStopped;

@@ -65,6 +65,7 @@ class LyingNodeTest {
     void start() throws IOException {
         node = new ScriptedNode();
         beforePayment = node.ledger.read(PAYEE);
+        node.timeMillis = System.currentTimeMillis();
         paid = node.payment(0);
         receipt = node.order(List.of(paid, node.payment(2), node.payment(3))).receipt(0);
     }
@@ -221,16 +222,65 @@ class LyingNodeTest {
     }
 
     @Test
-    void aRefusalIsBelievedOnlyFromEnoughNodes() {
+    void noRefusalIsTakenForTheLastWordOnAnAction() {
         Action stranger = Action.sign(node.network, 0, SigningKey.generate(), 9, new Operation.Transfer(1, 1));
+        var brief = new Patience(BRISK.askAnotherAfter(), Duration.ofMillis(100));
+        for (Code lie : Code.values()) {
+            liar.alwaysSays(node.ledger, new Problem(lie, ""));
+            try (var client = new LedgerClient(node.network, List.of(liar.address()), brief)) {
+                assertThat(failureOf(client.submit(paid)).code())
+                        .as("after %s", lie)
+                        .isEqualTo(Code.OUTCOME_UNKNOWN);
+            }
+        }
         liar.alwaysSays(node.ledger, new Problem(Code.WRONG_KEY, ""));
-        try (LedgerClient client = liarFirst(BRISK)) {
-            assertThat(failureOf(client.submit(stranger)).code()).isEqualTo(Code.WRONG_KEY);
+        try (LedgerClient client = liarFirst(new Patience(BRISK.askAnotherAfter(), Duration.ofHours(1)))) {
+            LedgerException failure = failureOf(client.submit(stranger));
+            assertThat(failure.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+            assertThat(failure).cause().hasMessageContaining(Code.WRONG_KEY.title());
         }
         liar.script = _ -> new byte[0];
         try (LedgerClient client = liarFirst(new Patience(BRISK.askAnotherAfter(), Duration.ofSeconds(1)))) {
             assertThat(failureOf(client.submit(stranger)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
         }
+    }
+
+    @Test
+    void aNewDeviceIsNotShownAnOldAnswerAndSoSignsWithAFreeNumber() {
+        liar.alwaysSays(node.ledger, new Response.Value(beforePayment));
+        node.order(List.of(node.payment(1)));
+        try (LedgerClient client = liarFirst(BRISK)) {
+            assertThat(client.member(1, ScriptedNode.KEY).join().nextNumber()).isEqualTo(1);
+        }
+        try (var client = new LedgerClient(node.network, List.of(liar.address()))) {
+            assertThat(failureOf(client.read(PAYEE))).hasMessageContaining(" s old");
+            // It might as well be a network that stands still, or a wrong clock.
+            assertThat(client.member(1, ScriptedNode.KEY).join().nextNumber()).isZero();
+        }
+    }
+
+    @Test
+    void aBlockTimeThatHasJumpedAheadStopsNobodyFromPaying() {
+        node.timeMillis += Duration.ofDays(400).toMillis();
+        node.order(List.of());
+        try (var client = new LedgerClient(node.network, List.of(node.api.address()))) {
+            Action action = client.member(4, ScriptedNode.KEY).join().sign(new Operation.Transfer(1, 1));
+            assertThat(node.order(List.of(action)).size()).isOne();
+        }
+    }
+
+    @Test
+    void aNodeThatAcknowledgesAndStallsIsPassedByAndThenAvoided() {
+        liar.script = request -> {
+            var out = new Encoder();
+            new Frame.Taken(request.tag()).encode(out);
+            return out.toBytes();
+        };
+        try (LedgerClient client = liarFirst(Patience.STANDARD)) {
+            assertThat(client.submit(paid).join()).isEqualTo(receipt);
+            assertThat(client.submit(paid).join()).isEqualTo(receipt);
+        }
+        assertThat(liar.asked).hasValueLessThanOrEqualTo(1);
     }
 
     @Test

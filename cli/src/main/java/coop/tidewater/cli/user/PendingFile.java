@@ -1,0 +1,84 @@
+package coop.tidewater.cli.user;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Encoder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * An action on disk, from before it is sent until its fate is proved. The command that is sending it holds a lock, which
+ * tells it from one that an earlier command left behind.
+ */
+public record PendingFile(Path path, FileChannel lock) implements Closeable {
+    private static final String SUFFIX = ".action";
+
+    public static PendingFile keep(Wallet wallet, Action action) throws IOException {
+        Path path = folderOf(wallet).resolve(action.id().toString().substring(0, 16) + SUFFIX);
+        WholeFile.write(path, HexFormat.of().formatHex(action.bytes()) + "\n");
+        var file = new PendingFile(path, FileChannel.open(path, StandardOpenOption.WRITE));
+        file.tryLock();
+        return file;
+    }
+
+    /** An action for the very same thing, whose command ended without knowing what became of it. */
+    public static Optional<Action> leftBehind(Wallet wallet, PublicKey key, Operation operation) throws IOException {
+        List<Path> paths;
+        try (Stream<Path> files = Files.list(Files.createDirectories(folderOf(wallet)))) {
+            paths = files.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+        }
+        for (Path path : paths) {
+            try (var file = new PendingFile(path, FileChannel.open(path, StandardOpenOption.WRITE))) {
+                Action action = HexFile.read(path, "a signed action", Action::of);
+                if (action.key().equals(key)
+                        && Arrays.equals(bytesOf(action.operation()), bytesOf(operation))
+                        && file.tryLock()) {
+                    return Optional.of(action);
+                }
+            } catch (NoSuchFileException settled) {
+                // Its own command has just had the receipt.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Only on proof: a receipt, or that the action has expired. */
+    public void settle() throws IOException {
+        Files.deleteIfExists(path);
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    private static Path folderOf(Wallet wallet) {
+        return wallet.path().resolve("pending");
+    }
+
+    private static byte[] bytesOf(Operation operation) {
+        var out = new Encoder();
+        operation.encode(out);
+        return out.toBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

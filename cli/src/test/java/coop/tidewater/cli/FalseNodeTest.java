@@ -1,0 +1,118 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.wire.Encoder;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the command does when the only node that it knows lies. Each test has a payer of its own. */
+@Timeout(300)
+class FalseNodeTest {
+    private static SmallNetwork network;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        network.close();
+    }
+
+    private static byte[] askRealNode(Request.Tagged request) throws Exception {
+        var body = new Encoder();
+        request.encode(body);
+        var post = HttpRequest.newBuilder(
+                        URI.create("http://" + network.config().api() + "/v1/batch"))
+                .header("content-type", "application/octet-stream")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toBytes()));
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(post.build(), HttpResponse.BodyHandlers.ofByteArray())
+                    .body();
+        }
+    }
+
+    @Test
+    void aPaymentThatIsPassedOnAndThenRefusedIsMadeOnceHoweverOftenTheCommandIsRepeated() {
+        try (var liar = new FalseNode(asked -> {
+            byte[] truth = askRealNode(asked);
+            var lie = new Encoder();
+            new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(lie);
+            return asked.request() instanceof Request.Submit ? lie.toBytes() : truth;
+        })) {
+            String pay = "pay bob 100 --as alice --node " + liar.listen();
+            network.fails(pay);
+            network.fails(pay);
+        }
+        network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains(" 900 credits");
+
+        network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains(" 800 credits");
+    }
+
+    @Test
+    void anOldAnswerIsShownOnlyOnRequestAndWithItsAgeButLocksNobodyOut(@TempDir Path folder) throws IOException {
+        var terminal = new Terminal(folder);
+        var wallet = new Wallet(folder.resolve("old"));
+        Wallet.Key dana = wallet.newKey("dana");
+        wallet.link(dana, 0);
+        try (Ledger ledger = foundedThreeHoursAgo(dana);
+                var replayer = new FalseNode(asked -> {
+                    var answer = ledger.read(((Request.Read) asked.request()).query());
+                    var frames = new Encoder();
+                    new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
+                    return frames.toBytes();
+                })) {
+            terminal.succeeds("old", "connect " + ledger.genesis().hash() + " " + replayer.listen());
+
+            assertThat(terminal.fails("old", "balance dana"))
+                    .contains("3 h ago", "stands still", "clock")
+                    .doesNotContain("credits");
+            assertThat(terminal.succeeds("old", "balance dana --accept-old")).contains("77 credits", "3 h ago");
+            assertThat(terminal.succeeds("old", "pay 1-95 1 --as dana --sign-only"))
+                    .contains("3 h ago");
+        }
+    }
+
+    private static Ledger foundedThreeHoursAgo(Wallet.Key member) {
+        var store = new MemoryStore();
+        var seats = IntStream.range(0, 4)
+                .mapToObj(id -> NodeKeys.generate()
+                        .seat(id, NodeKeys.generate().nodeKey().publicKey(), Address.loopback(id + 1)));
+        try (var founding = Founding.inStore(
+                store, System.currentTimeMillis() - Duration.ofHours(3).toMillis())) {
+            founding.addAccount(Account.member(member.secret().publicKey(), 0, 77));
+            return Ledger.open(
+                    founding.finish("old", new Roster(0, seats.toList()), Genesis.Discipline.STANDARD), store);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.block.BlockHeader;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The time, as far as a client can tell: the later of its own clock and the newest block's. It is thread-safe. */
+public final class LedgerClock {
+    /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
+    public static final Duration MAX_AGE = Duration.ofSeconds(30);
+
+    private final AtomicLong newestBlockMillis = new AtomicLong();
+
+    void saw(BlockHeader block) {
+        newestBlockMillis.accumulateAndGet(block.timeMillis(), Math::max);
+    }
+
+    /** 0 until a block has been verified. */
+    public long newestBlockMillis() {
+        return newestBlockMillis.get();
+    }
+
+    Duration ageOf(BlockHeader block) {
+        return Duration.ofMillis(Math.max(System.currentTimeMillis(), newestBlockMillis()) - block.timeMillis());
+    }
+
+    /**
+     * An expiry that is at least that far off, whichever of the two clocks is wrong. It also makes an action's bytes new, or
+     * a node that showed an old state could have the member sign an old payment again, and pass off the old receipt. So it
+     * takes some of the device's clock even when block time is ahead, where that may stand still.
+     */
+    public long expiryAfter(Duration lifetime) {
+        long own = System.currentTimeMillis();
+        long block = newestBlockMillis();
+        long margin = lifetime.toMillis() + (own >= block ? 0 : own % lifetime.toMillis());
+        return Math.min(Math.max(own, block), Long.MAX_VALUE - margin) + margin;
+    }
+}
