@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { Action, actionId, type Entry, feed, pause, queries, signAction, toHex } from "../src/index.ts";
+import { Action, type AnyEntry, actionId, type Entry, feed, pause, queries, signAction, toHex } from "../src/index.ts";
 import type { Network } from "./network.ts";
 
 const PAYMENTS_PER_BURST = 50;
@@ -10,7 +10,7 @@ const [CAROL, STEWARD] = [2n, 3n];
 /** Load beside a test: Carol pays the steward 200 times a second, while an auditor follows the feed from the first node. */
 export class Crowd {
   readonly #sent: string[] = [];
-  readonly #followed: Entry[] = [];
+  readonly #followed: AnyEntry[] = [];
   readonly #leaving = new AbortController();
   readonly #closing = new AbortController();
   readonly #paying: Promise<unknown>;
@@ -38,9 +38,10 @@ export class Crowd {
     await expect.poll(() => this.#followed.length).toBeGreaterThanOrEqual(Number(client.position));
     this.#disperse();
     await this.#following;
-    const carols = this.#followed.filter(({ action }) => action.signer === CAROL);
+    const actions = this.#followed.filter((entry) => "action" in entry);
+    const carols = actions.filter(({ action }) => action.signer === CAROL);
     expect(carols.map(({ action }) => toHex(actionId(action))).sort()).toEqual(this.#sent.sort());
-    return this.#followed;
+    return actions;
   }
 
   #disperse(): void {

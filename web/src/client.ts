@@ -2,7 +2,7 @@ import { Action } from "./actions.ts";
 import { Failover, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
-import type { Entry, Receipt } from "./receipts.ts";
+import type { AnyEntry, Receipt } from "./receipts.ts";
 import { ActionClosed, NoAnswer, Setback } from "./setback.ts";
 import { isUsedOrRetired } from "./state.ts";
 import { prove } from "./unproved.ts";
@@ -84,9 +84,9 @@ export class Client {
   }
 
   /** Checks a receipt, wherever it came from, and keeps later reads from going behind it. */
-  accept({ action, receipt }: Entry): void {
-    this.verifier.checkReceipt(action, receipt);
-    this.#saw(receipt.block.header.position);
+  accept(entry: AnyEntry): void {
+    this.verifier.checkEntry(entry);
+    this.#saw(entry.receipt.block.header.position);
   }
 
   #receiptOf(action: Action, { reply, anchor: { header, certificate } }: Claim): Receipt {

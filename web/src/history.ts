@@ -1,10 +1,10 @@
 /** An account's statement, and the feed of all actions (PROTOCOL.md, section 9). Every entry is verified. */
-import { Action } from "./actions.ts";
+import type { Action } from "./actions.ts";
 import type { Client } from "./client.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { NodeLink } from "./node.ts";
 import { queries } from "./queries.ts";
-import { type Entry, Receipt } from "./receipts.ts";
+import { type AnyEntry, type Entry, entryOf, Receipt } from "./receipts.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { decode, fromHex } from "./wire.ts";
@@ -44,7 +44,11 @@ export function statement(
       const ceiling = entries.at(-1)?.receipt.inclusion.position ?? through + 1n;
       const { position } = entry.receipt.inclusion;
       prove(rest < position && position < ceiling, "position", "the statement repeats itself or is out of order");
-      prove(concerns(entry.action, account), "action", "the statement holds somebody else's action");
+      prove(
+        "action" in entry && concerns(entry.action, account),
+        "action",
+        "the statement holds somebody else's action",
+      );
       entries.push(entry);
       await pause(0);
     }
@@ -56,12 +60,12 @@ function concerns({ signer, operation }: Action, account: bigint): boolean {
   return signer === account || (operation.kind === "transfer" && operation.recipient === account);
 }
 
-/** Every action after a position, in order, each exactly once, through any number of failing nodes, until stopped. */
+/** Every action and ruling after a position, in order, each exactly once, through any number of failing nodes, until stopped. */
 export async function* feed(
   client: Client,
   after: bigint,
   { signal, onSetback }: Omit<Trying, "patienceMillis"> = {},
-): AsyncGenerator<Entry> {
+): AsyncGenerator<AnyEntry> {
   while (!signal?.aborted) {
     const link = client.nodes.current;
     const hangUp = new AbortController();
@@ -89,8 +93,8 @@ export async function* feed(
   }
 }
 
-async function verified(client: Client, json: EntryJson, link: NodeLink, signal: AbortSignal): Promise<Entry> {
-  const entry = { action: decode(Action, fromHex(json.action)), receipt: decode(Receipt, fromHex(json.proof)) };
+async function verified(client: Client, json: EntryJson, link: NodeLink, signal: AbortSignal): Promise<AnyEntry> {
+  const entry = entryOf(fromHex(json.action), decode(Receipt, fromHex(json.proof)));
   if (entry.receipt.block.header.epoch >= client.verifier.knownRosters) {
     // Any read brings the rosters along.
     await link.ask([{ kind: "read", question: queries.account(0n).question, minPosition: 0n }], signal);

@@ -18,7 +18,7 @@ export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFil
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
-export { Entry, Receipt } from "./receipts.ts";
+export { type AnyEntry, Entry, Receipt, type Ruling } from "./receipts.ts";
 export { ActionClosed, NoAnswer, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export { type Check, Unproved } from "./unproved.ts";

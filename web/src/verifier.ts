@@ -1,4 +1,4 @@
-import { type Action, actionId, Outcome } from "./actions.ts";
+import { type Action, Outcome } from "./actions.ts";
 import {
   type Anchor,
   blockHash,
@@ -13,9 +13,9 @@ import {
   signerIndices,
   supermajority,
 } from "./blocks.ts";
-import { BlockKeys, included } from "./crypto.ts";
+import { BlockKeys, hash, included } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
-import { type Entry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "./receipts.ts";
+import { type AnyEntry, type Entry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
 import { prove } from "./unproved.ts";
 import { concat, decode, equal, fromHex, toHex } from "./wire.ts";
 
@@ -84,8 +84,13 @@ export class Verifier {
     this.#checked.add(name);
   }
 
-  checkReceipt(action: Action, { inclusion, block }: Receipt): void {
-    prove(equal(inclusion.actionId, actionId(action)), "action", "the proof is for a different action");
+  checkReceipt(action: Action, receipt: Receipt): void {
+    this.checkEntry({ action, receipt });
+  }
+
+  checkEntry(entry: AnyEntry): void {
+    const { inclusion, block } = entry.receipt;
+    prove(equal(inclusion.actionId, hash(transactionOf(entry))), "action", "the proof is for a different action");
     this.checkHeader(block);
     const { position, actionCount, actionsRoot } = block.header;
     const leaf = concat(inclusion.actionId, Outcome.encode(inclusion.outcome));

@@ -12,7 +12,7 @@ export const checks = {
     const isBrokenOff = history.all('last').length === 0;
     for (const receipt of history.all('receipt')) {
       const { position, verdict, created } = history.placeOf.get(receipt.id) ?? {};
-      if (isBrokenOff && receipt.position > history.order.length) continue;
+      if (isBrokenOff && receipt.position > history.position) continue;
       if (position !== receipt.position || verdict !== receipt.verdict || created !== receipt.created) yield { receipt, finalPosition: position };
     }
   },
@@ -95,15 +95,17 @@ export const checks = {
   *'P4 a read shows its position'(history) {
     const model = new Model();
     const reads = history.all('read').toSorted((a, b) => b.position - a.position);
-    function* compareAt(position) {
-      while (reads.at(-1)?.position === position) {
+    // A ruling takes a position too, and changes nothing that the model holds.
+    function* compareBefore(index) {
+      while (reads.at(-1)?.position < (history.order[index]?.position ?? history.position + 1)) {
         const read = reads.pop();
         const expected = model.expected(read.array, read.number);
         if (!shows(read.value, expected)) yield { read, expected };
       }
     }
-    yield* compareAt(0);
-    for (const { placed } of replay(history, model)) yield* compareAt(placed.position);
+    let applied = 0;
+    if (history.isWhole) yield* compareBefore(applied);
+    for (const _ of replay(history, model)) yield* compareBefore(++applied);
   },
 
   *'P5 no supermajority, no order'(history) {
@@ -150,6 +152,7 @@ function follows(header, before) {
   return (
     header.previous === before.hash &&
     header.position === before.position + header.actionCount &&
+    (header.actionCount > 0 || header.stateRoot === before.stateRoot) &&
     header.time >= before.time &&
     header.epoch === before.epoch + (before.nextRoster ? 1 : 0)
   );

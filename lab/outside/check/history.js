@@ -12,6 +12,7 @@ export class History {
     this.chain = this.#chain();
     this.order = this.chain.flatMap((block) => block.actions.map((entry, index) => placed(entry, index, block)));
     this.placeOf = new Map(this.order.map((each) => [each.id, each]));
+    this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
     this.isWhole = this.chain[0]?.height === 1;
   }

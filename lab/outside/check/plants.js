@@ -42,7 +42,7 @@ class Doctored {
 
   #rewrite(placed, verdict, encoded = placed.encoded) {
     const { block, position } = placed;
-    const actions = block.actions.with(position - block.position - 1, [encoded.toString('base64'), verdict, 0]);
+    const actions = block.actions.with(position - (block.position - block.actionCount + 1), [encoded.toString('base64'), verdict, 0]);
     this.change(this.any('block', ({ hash }) => hash === block.hash), { actions });
   }
 

@@ -72,7 +72,11 @@ const evidence = (r) =>
     2: () => ({ event: r.withBytes(signedEvent), payload: r.bytes() }),
   });
 
-export const body = (r) => ({ evidence: r.list(evidence), actions: r.list(() => ({ action: r.bytes(), outcome: outcome(r) })) });
+const ruling = (r) => r.withBytes(() => oneOf(r, { 2: () => ({ height: r.varint(), convicted: r.list(number), suspended: r.list(number) }) }));
+
+export const body = (r) => ({
+  evidence: r.list(evidence), actions: r.list(() => ({ action: r.bytes(), outcome: outcome(r) })), ruling: r.optional(ruling),
+});
 
 const extent = (r) => ({ count: r.varint(), root: r.hex() });
 

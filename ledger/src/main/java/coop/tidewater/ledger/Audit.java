@@ -2,12 +2,14 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -108,9 +110,10 @@ public final class Audit {
         if (!body.evidence().stream().allMatch(evidence -> evidence.holds(genesis.hash(), roster))) {
             throw at(header, 0, "its evidence against a node does not hold");
         }
-        OptionalInt forged = IntStream.range(0, body.entries().size())
+        List<BlockBody.Leaf> leaves = body.leaves();
+        OptionalInt forged = IntStream.range(0, leaves.size())
                 .parallel()
-                .filter(i -> !body.entries().get(i).action().verifies(genesis.hash()))
+                .filter(i -> leaves.get(i).transaction() instanceof Action action && !action.verifies(genesis.hash()))
                 .findFirst();
         if (forged.isPresent()) {
             throw at(header, forged.getAsInt(), "the action's signature does not hold");
@@ -119,14 +122,14 @@ public final class Audit {
 
     private static void replay(Ledger ledger, Block block, BlockBody body) {
         BlockMaker.Link own = ledger.books().chain().rerun(block);
-        for (int i = 0; i < body.entries().size(); i++) {
+        List<BlockBody.Leaf> leaves = body.leaves();
+        for (int i = 0; i < leaves.size(); i++) {
             if (i >= own.outcomes().size()
-                    || !own.outcomes().leaf(i).equals(body.entries().get(i).leafHash())) {
+                    || !own.outcomes().leaf(i).equals(leaves.get(i).hash())) {
                 throw at(
                         block.header(),
                         i,
-                        "the rules do not give the outcome "
-                                + body.entries().get(i).outcome());
+                        "the rules do not give the outcome " + leaves.get(i).outcome());
             }
         }
         if (!own.applied().header().equals(block.header())) {

@@ -94,20 +94,22 @@ final class BlockMaker {
         state.requirePostsFor(actions);
         BlockHeader last = newest.header();
         var rules = new Rules(state, genesis.discipline(), last.height() + 1, timeMillis);
-        var body = new BlockBody(new ArrayList<>(), new ArrayList<>(actions.size()));
-        for (Evidence piece : evidence) {
-            if (rules.hear(piece)) {
-                body.evidence().add(piece);
-            }
-        }
+        var entries = new ArrayList<BlockBody.Entry>(actions.size());
         state.prefetch(actions);
         for (Action action : actions) {
-            rules.apply(action).ifPresent(outcome -> body.entries().add(new BlockBody.Entry(action, outcome)));
+            rules.apply(action).ifPresent(outcome -> entries.add(new BlockBody.Entry(action, outcome)));
         }
-        Roster nextRoster = rules.close();
+        var convicting = new ArrayList<Evidence>();
+        for (Evidence piece : evidence) {
+            if (rules.hear(piece)) {
+                convicting.add(piece);
+            }
+        }
+        var body = new BlockBody(convicting, entries, rules.close());
+        Roster nextRoster = state.governance().roster();
 
         byte[] bodyBytes = body.bytes();
-        var outcomes = new Outcomes(body.entries());
+        var outcomes = new Outcomes(body.leaves());
         var header = new BlockHeader(
                 last.height() + 1,
                 last.nextEpoch(),

@@ -182,7 +182,7 @@ final class History {
                 .or(() -> block(height, toll)
                         .map(block -> new Receipts(
                                 block.certified(),
-                                new Outcomes(BlockBody.of(block).entries()))));
+                                new Outcomes(BlockBody.of(block).leaves()))));
     }
 
     synchronized void cache(Receipts receipts) {

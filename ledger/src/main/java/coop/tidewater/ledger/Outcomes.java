@@ -18,15 +18,16 @@ final class Outcomes {
     private final Outcome[] outcomes;
     private final DenseTree tree = new DenseTree();
 
-    Outcomes(List<BlockBody.Entry> entries) {
+    Outcomes(List<BlockBody.Leaf> entries) {
         this.outcomes = new Outcome[entries.size()];
         var allIds = new Encoder(entries.size() * Hash.BYTES);
         var leaves = new Run.Builder(Table.BLOCK_BODIES, outcomes.length, Hash.BYTES + Integer.BYTES);
         for (int i = 0; i < outcomes.length; i++) {
-            BlockBody.Entry entry = entries.get(i);
+            BlockBody.Leaf entry = entries.get(i);
             outcomes[i] = entry.outcome();
-            entry.action().id().encode(allIds);
-            leaves.add(i, out -> entry.outcome().encodeLeaf(entry.action().id(), out));
+            Hash id = entry.transaction().id();
+            id.encode(allIds);
+            leaves.add(i, out -> entry.outcome().encodeLeaf(id, out));
         }
         this.ids = ByteBuffer.wrap(allIds.buffer());
         tree.set(Nodes.hashing(leaves.build()));

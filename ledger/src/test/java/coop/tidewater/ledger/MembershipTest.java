@@ -8,6 +8,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
@@ -21,6 +22,7 @@ import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -48,6 +50,15 @@ class MembershipTest {
         for (Block block : ledger.blocks(1, Long.MAX_VALUE)) {
             follower.replay(block);
             follower.certify(block.certified());
+        }
+        BlockHeader before = town.genesis.header();
+        for (Block block : ledger.blocks(1, Long.MAX_VALUE)) {
+            if (block.header().position() == before.position()) {
+                assertThat(block.header().stateRoot())
+                        .as("one position, one state")
+                        .isEqualTo(before.stateRoot());
+            }
+            before = block.header();
         }
         assertThat(follower.governance()).isEqualTo(ledger.governance());
         assertThat(Town.read(follower, new Query.OfGovernance())).contains(ledger.governance());
@@ -262,6 +273,22 @@ class MembershipTest {
         assertThat(ledger.roster().epoch()).isEqualTo(1);
         idleFor(1);
         assertThat(seats()).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void aConvictionAndASuspensionEachTakeAPositionAndHaveAReceipt() {
+        Receipts convicting = town.order(
+                ledger,
+                0,
+                forkOf(6).toItem(),
+                town.action(1, new Operation.Transfer(2, 1)).toItem());
+        idleFor(DISCIPLINE.gatherMillis());
+
+        assertThat(convicting.actionId(1)).isEqualTo(new Ruling(1, List.of(6), List.of()).id());
+        assertThat(ledger.receipt(new Ruling(2, List.of(), List.of(6)).id()).map(Receipt::position))
+                .contains(3L);
+        assertThat(ledger.stateHashAt(2)).contains(convicting.block().header().stateRoot());
+        assertThat(ledger.stateHashAt(3)).contains(ledger.applied().stateRoot());
     }
 
     @Test

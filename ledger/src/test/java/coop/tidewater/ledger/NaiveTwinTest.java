@@ -97,7 +97,8 @@ class NaiveTwinTest {
                 assertThat(receipt.position()).isEqualTo(++position);
                 assertThat(receipt.outcome()).isEqualTo(entry.outcome());
                 assertThat(receipt.inclusion().isIn(receipt.block().header())).isTrue();
-                folded = Merkle.nodeHash(folded, entry.leafHash());
+                folded = Merkle.nodeHash(
+                        folded, entry.outcome().leafHash(entry.action().id()));
                 assertThat(ledger.stateHashAt(position))
                         .contains(entry == step.entries().getLast() ? root : folded);
             }

@@ -224,7 +224,7 @@ final class ClientMachine implements AutoCloseable {
                         "no node serves position %d, so there is no final order to check against"
                                 .formatted(finalPosition));
             }
-            return new ShareRecord.Order(0, 0, Map.of());
+            return new ShareRecord.Order(0, 0, 0, Map.of());
         }
         progress.accept("%d nodes serve position %,d".formatted(current.size(), finalPosition));
         audit.compareStateHashes(current, finalPosition);
@@ -237,6 +237,6 @@ final class ClientMachine implements AutoCloseable {
         FinalOrder order = new FinalOrder(stage, connections, current, chain, findings);
         order.followTo(readPosition, history.highestHeight());
         chain.finish(outages);
-        return new ShareRecord.Order(chain.tip().position(), check.recognised(), order.landmarks());
+        return new ShareRecord.Order(chain.tip().position(), chain.rulings(), check.recognised(), order.landmarks());
     }
 }

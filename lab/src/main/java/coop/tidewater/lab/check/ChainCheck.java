@@ -14,6 +14,7 @@ public final class ChainCheck {
     private final Optional<Balances> balances;
     private final Findings findings;
     private BlockHeader tip;
+    private long rulings;
 
     /** @param balances empty if the ledgers keep none */
     public ChainCheck(
@@ -36,7 +37,8 @@ public final class ChainCheck {
 
     public void follow(BlockHeader header, BlockBody body) {
         List<BlockBody.Entry> entries = body.entries();
-        if (!header.previous().equals(tip.hash(network)) || header.position() != tip.position() + entries.size()) {
+        if (!header.previous().equals(tip.hash(network)) || header.position() != tip.position() + body.leaves().size()
+ || (header.actionCount() == 0 && !header.stateRoot().equals(tip.stateRoot()))) {
             findings.add(
                     Promise.P2,
                     "the block at height %d does not follow from the one before".formatted(header.height()));
@@ -45,6 +47,7 @@ public final class ChainCheck {
         for (BlockBody.Entry entry : entries) {
             place(entry, ++position);
         }
+        rulings += body.ruling().isPresent() ? 1 : 0;
         tip = header;
         Hash hash = header.hash(network);
         histories.forEach(history -> history.block(header.height(), hash));
@@ -67,5 +70,10 @@ public final class ChainCheck {
             balances.ifPresent(known -> known.transferred(
                     (int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position));
         }
+    }
+
+    /** The positions so far that no client sent. */
+    public long rulings() {
+        return rulings;
     }
 }

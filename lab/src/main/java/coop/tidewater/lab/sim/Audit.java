@@ -50,9 +50,11 @@ final class Audit {
             if (!block.hasItsBody()) {
                 referee.broken(Promise.P1, "the body of block " + height + " is not the one that was certified");
             }
-            for (BlockBody.Entry entry : BlockBody.of(block).entries()) {
-                Action action = entry.action();
-                order.add(action.id());
+            for (BlockBody.Leaf leaf : BlockBody.of(block).leaves()) {
+                order.add(leaf.transaction().id());
+                if (!(leaf.transaction() instanceof Action action)) {
+                    continue;
+                }
                 var use = new Use(action.id(), block.header().height());
                 if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
                     referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());

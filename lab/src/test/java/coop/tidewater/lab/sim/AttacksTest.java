@@ -17,6 +17,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,7 +119,7 @@ class AttacksTest {
                 .<Evidence>map(
                         lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.payload()))
                 .toList();
-        return new Block(block.certified(), new BlockBody(evidence, body.entries()).bytes());
+        return new Block(block.certified(), new BlockBody(evidence, body.entries(), body.ruling()).bytes());
     }
 
     @Test

@@ -1,10 +1,13 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Convicts node keys on evidence, and suspends their seats. A key is convicted once and never seated again, so each liar
@@ -15,6 +18,7 @@ final class Court {
     private final Genesis.Discipline discipline;
     private final long height;
     private final long timeMillis;
+    private final List<Integer> convicted = new ArrayList<>();
 
     Court(Council council, Genesis.Discipline discipline, long height, long timeMillis) {
         this.council = council;
@@ -31,21 +35,33 @@ final class Court {
         }
         var conviction = new Governance.Conviction(seat.id(), seat.nodeKey(), height, timeMillis);
         council.change(governance -> governance.withConviction(conviction));
+        convicted.add(seat.id());
         return true;
     }
 
+    /** Empty if this block has convicted nobody, and nobody is due to be suspended. */
+    Optional<Ruling> rule() {
+        List<Integer> suspended = suspendIfDue();
+        return convicted.isEmpty() && suspended.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Ruling(height, List.copyOf(convicted), suspended));
+    }
+
     /** Those for whom there is no room below the least roster stay seated, and go when another node is admitted. */
-    void suspendIfDue() {
+    private List<Integer> suspendIfDue() {
         Governance governance = council.governance();
         Roster roster = governance.roster();
         List<Governance.Conviction> batch = governance.convictions().stream()
                 .filter(conviction -> isSeated(conviction, roster))
                 .limit(Math.max(0, roster.size() - Governance.MIN_SEATS))
                 .toList();
-        if (discipline.suspends() && !batch.isEmpty() && isDue(batch.getFirst(), governance)) {
-            batch.forEach(conviction -> council.unseat(conviction.seat()));
-            council.change(changed -> changed.withLastSuspensionMillis(timeMillis));
+        if (!discipline.suspends() || batch.isEmpty() || !isDue(batch.getFirst(), governance)) {
+            return List.of();
         }
+        List<Integer> seats = batch.stream().map(Governance.Conviction::seat).toList();
+        seats.forEach(council::unseat);
+        council.change(changed -> changed.withLastSuspensionMillis(timeMillis));
+        return seats;
     }
 
     private boolean isDue(Governance.Conviction oldest, Governance governance) {

@@ -5,18 +5,18 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Evidence;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import java.util.Optional;
 
 /**
- * The co-ops' rules, for one block: its evidence, then its actions in order, then {@link #close}. They depend on nothing
+ * The co-ops' rules, for one block: its actions in order, then its evidence, then {@link #close}. They depend on nothing
  * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
  */
 public final class Rules {
@@ -55,10 +55,9 @@ public final class Rules {
         return Optional.of(perform(signer, action.operation()));
     }
 
-    /** Ends the block, and gives the roster for the next: if that is of a new epoch, this block is its epoch's last. */
-    public Roster close() {
-        court.suspendIfDue();
-        return records.governance().roster();
+    /** Ends the block. What the evidence and any suspension have changed takes one position, the last. */
+    public Optional<Ruling> close() {
+        return court.rule();
     }
 
     private Outcome perform(Signer signer, Operation operation) {

@@ -1,8 +1,9 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.block.Block;
@@ -11,18 +12,19 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Receipt;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A certified block's actions, by position. Nothing is hashed until one of them is shown. */
 final class OpenBlock {
     private final Block block;
-    private final BlockBody body;
+    private final List<BlockBody.Leaf> leaves;
     private @Nullable MerkleTree tree;
 
     OpenBlock(Block block) {
         this.block = block;
-        this.body = BlockBody.of(block);
+        this.leaves = BlockBody.of(block).leaves();
     }
 
     static Problem notKept(long position) {
@@ -35,30 +37,42 @@ final class OpenBlock {
 
     /** Whether the account signed that action, or was paid by it. */
     boolean concerns(long position, long account) {
-        BlockBody.Entry entry = at(position);
-        return entry.action().signer() == account
-                || (entry.action().operation() instanceof Operation.Transfer transfer
-                        && transfer.recipient() == account
-                        && entry.outcome().verdict() == Verdict.DONE);
+        BlockBody.Leaf leaf = at(position);
+        return switch (leaf.transaction()) {
+            case Action action ->
+                action.signer() == account
+                        || (action.operation() instanceof Operation.Transfer transfer
+                                && transfer.recipient() == account
+                                && leaf.outcome().succeeded());
+            case Ruling _ -> false;
+        };
     }
 
     /** The action with its receipt. */
     ObjectNode show(long position) {
         if (tree == null) {
-            tree = body.actionsTree();
+            tree = MerkleTree.of(leaves.stream().map(BlockBody.Leaf::hash).toList());
         }
-        BlockBody.Entry entry = at(position);
-        var inclusion = new Inclusion(entry.action().id(), position, entry.outcome(), tree.path(indexOf(position)));
-        ObjectNode json = Json.of(new Receipt(inclusion, block.certified()))
-                .put("signer", AccountName.of(entry.action().signer()));
-        if (entry.action().operation() instanceof Operation.Transfer transfer) {
-            json.put("recipient", AccountName.of(transfer.recipient())).put("amount", transfer.amount());
+        BlockBody.Leaf leaf = at(position);
+        var inclusion = new Inclusion(leaf.transaction().id(), position, leaf.outcome(), tree.path(indexOf(position)));
+        ObjectNode json = Json.of(new Receipt(inclusion, block.certified()));
+        switch (leaf.transaction()) {
+            case Action action -> {
+                json.put("signer", AccountName.of(action.signer()));
+                if (action.operation() instanceof Operation.Transfer transfer) {
+                    json.put("recipient", AccountName.of(transfer.recipient())).put("amount", transfer.amount());
+                }
+            }
+            case Ruling ruling -> {
+                ruling.convicted().forEach(json.putArray("convicted")::add);
+                ruling.suspended().forEach(json.putArray("suspended")::add);
+            }
         }
-        return json.put("action", Json.hex(out -> out.raw(entry.action().bytes())));
+        return json.put("action", Json.hex(out -> out.raw(leaf.transaction().bytes())));
     }
 
-    private BlockBody.Entry at(long position) {
-        return body.entries().get(indexOf(position));
+    private BlockBody.Leaf at(long position) {
+        return leaves.get(indexOf(position));
     }
 
     private int indexOf(long position) {

@@ -20,7 +20,7 @@ import java.util.function.Function;
  * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} can be used once. They
  * may be used in any order, and with gaps.
  */
-public final class Action {
+public final class Action implements Transaction {
     public static final int VERSION = 1;
     public static final long NO_EXPIRY = 0;
     public static final long MAX_NUMBER = (1L << 62) - 1;
@@ -119,6 +119,7 @@ public final class Action {
     }
 
     /** The hash of all of its bytes, signature included. */
+    @Override
     public Hash id() {
         return id;
     }
@@ -149,7 +150,7 @@ public final class Action {
         return operation;
     }
 
-    /** Not a copy: never change it. */
+    @Override
     public byte[] bytes() {
         return bytes;
     }

@@ -2,6 +2,8 @@ package coop.tidewater.protocol.block;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.crypto.Signature;
@@ -11,18 +13,23 @@ import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * What a block did: the evidence that convicted nodes in it, then the actions that took its positions, in order. It is
+ * What a block did: the evidence that convicted nodes in it, the actions that took positions, in order, and any ruling. It is
  * enough to reach the block's state without checking a signature, and to rebuild any of its receipts.
  */
-public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
-    public record Entry(Action action, Outcome outcome) {
-        public Hash leafHash() {
-            return outcome.leafHash(action.id());
+public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<Ruling> ruling) {
+    /** What one position holds. */
+    public record Leaf(Transaction transaction, Outcome outcome) {
+        public Hash hash() {
+            return outcome.leafHash(transaction.id());
         }
+    }
 
+    public record Entry(Action action, Outcome outcome) {
         static Entry decode(Decoder in) {
             return new Entry(Action.decode(in), Outcome.decode(in));
         }
@@ -31,6 +38,10 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
             action.encode(out);
             outcome.encode(out);
         }
+    }
+
+    public BlockBody(List<Evidence> evidence, List<Entry> entries) {
+        this(evidence, entries, Optional.empty());
     }
 
     public static BlockBody of(Block block) {
@@ -63,9 +74,19 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
         return in.list(Roster.MAX_SEATS, Evidence::decode);
     }
 
+    /** One for each of the block's positions, in order. */
+    public List<Leaf> leaves() {
+        var leaves = new ArrayList<Leaf>(entries.size() + 1);
+        for (Entry entry : entries) {
+            leaves.add(new Leaf(entry.action(), entry.outcome()));
+        }
+        ruling.ifPresent(made -> leaves.add(new Leaf(made, Outcome.DONE)));
+        return leaves;
+    }
+
     /** Its root is the header's actions root. */
     public MerkleTree actionsTree() {
-        return MerkleTree.of(entries.stream().map(Entry::leafHash).toList());
+        return MerkleTree.of(leaves().stream().map(Leaf::hash).toList());
     }
 
     public byte[] bytes() {
@@ -78,10 +99,14 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries) {
     }
 
     public static BlockBody decode(Decoder in) {
-        return new BlockBody(decodeEvidence(in), in.list(Integer.MAX_VALUE, Entry::decode));
+        return new BlockBody(
+                decodeEvidence(in),
+                in.list(Integer.MAX_VALUE, Entry::decode),
+                in.flag() ? Optional.of(Ruling.decode(in)) : Optional.empty());
     }
 
     public void encode(Encoder out) {
-        out.list(evidence, Evidence::encode).list(entries, Entry::encode);
+        out.list(evidence, Evidence::encode).list(entries, Entry::encode).flag(ruling.isPresent());
+        ruling.ifPresent(made -> out.raw(made.bytes()));
     }
 }
