@@ -8,6 +8,7 @@ import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Restoration;
 import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.FoundingFiles;
@@ -107,7 +108,10 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
             Genesis genesis, Store store, Executor diskThread, Cadence cadence, long maxHistoryBytes) {
         try {
             var ledger = new Ledger(genesis, Vault.open(genesis, store, diskThread, maxHistoryBytes), cadence);
-            if (ledger.hasState()) {
+            Optional<Staging.Whole> staged = ledger.vault.staging().committed();
+            if (staged.isPresent()) {
+                ledger.install(staged.get());
+            } else if (ledger.hasState()) {
                 ledger.books().replayOwnBlocks(ledger.vault.history());
             }
             return ledger;
@@ -184,16 +188,23 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
-        Optional<Manifest> onDisk =
-                Optional.ofNullable(books).map(held -> held.archivist().manifest());
         if (hasState()) {
             sync();
-            lastSeen = certified();
-            books = null;
         }
         // Nobody has checked the certificate that came with a block which this ledger had already.
-        Anchor block = snapshot.header().equals(lastSeen.header()) ? lastSeen : snapshot;
-        target = new Target(block, changes, new Restoration(vault.store(), vault.disk(), onDisk, snapshot.header()));
+        Anchor own = certified();
+        Anchor block = snapshot.header().equals(own.header()) ? own : snapshot;
+        Restoration.Place place = hasState() ? Restoration.Place.STAGING : Restoration.Place.TABLES;
+        target = new Target(block, changes, new Restoration(vault.staging(), place, manifest(), block.header()));
+    }
+
+    private Optional<Manifest> manifest() {
+        return Optional.ofNullable(books).map(held -> held.archivist().manifest());
+    }
+
+    @Override
+    public boolean isRestoring() {
+        return target != null;
     }
 
     @Override
@@ -208,8 +219,27 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         } catch (MalformedException notAPiece) {
             return Delivery.FORGED;
         }
-        goal.restoration.result().ifPresent(summary -> arriveAt(goal, summary));
+        goal.restoration.result().ifPresent(whole -> {
+            if (hasState()) {
+                var staged = new Staging.Whole(goal.block, goal.changes, whole.bytes());
+                vault.staging().commit(staged);
+                install(staged);
+            } else {
+                arriveAt(goal, whole.summary());
+            }
+        });
         return delivery;
+    }
+
+    /** The only moment at which a good state is given up. It needs no peer, and can be done again after a crash. */
+    private void install(Staging.Whole staged) {
+        BlockHeader header = staged.block().header();
+        var inPlace = new Restoration(vault.staging(), Restoration.Place.TABLES, manifest(), header);
+        lastSeen = certified();
+        books = null;
+        inPlace.take(PieceId.manifestOf(header), staged.manifest());
+        Manifest whole = inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
+        arriveAt(new Target(staged.block(), staged.changes(), inPlace), whole.summary());
     }
 
     /** Loading checks the whole state against the certified root once more, and syncs it. */
@@ -219,7 +249,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         var batch = new Batch();
         History.save(goal.block, goal.changes, batch);
         batch.add(checkpoint.toRun());
-        vault.disk().submit(batch);
+        vault.staging().clearWith(batch);
         vault.disk().drain();
         Books loaded = Books.open(genesis, vault, checkpoint, cadence)
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));

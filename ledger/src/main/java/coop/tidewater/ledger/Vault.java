@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.Genesis;
@@ -12,5 +13,9 @@ record Vault(Store store, WriteBehind disk, History history, Shelf shelf, Pruner
         var disk = new WriteBehind(store, diskThread);
         return new Vault(
                 store, disk, new History(genesis, disk), new Shelf(), new Pruner(store, disk, maxHistoryBytes));
+    }
+
+    Staging staging() {
+        return new Staging(store, disk);
     }
 }

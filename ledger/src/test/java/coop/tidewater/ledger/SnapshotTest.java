@@ -19,6 +19,9 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.Space;
 import java.io.File;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -168,10 +172,11 @@ class SnapshotTest {
             for (int pieces = random.nextInt(12); pieces > 0; pieces--) {
                 Optional.ofNullable(nextWanted(first)).ifPresent(id -> deliver(first, id));
             }
-            boolean wasRestored = first.hasState();
+            boolean wasRestored = !first.isRestoring();
             store.losePower(random.nextInt(store.unsyncedWrites() + 1));
 
             Ledger second = open(store);
+            assertThat(second.hasState()).isTrue();
             if (!wasRestored) {
                 second.restore(random.nextBoolean() ? older : donor.snapshots().getFirst(), List.of());
             }
@@ -179,6 +184,69 @@ class SnapshotTest {
             advance(second, history.blocks());
             assertHoldsEverything(second);
         }
+    }
+
+    /** The loss of power comes after each write in turn, also those that replace the old state with the staged one. */
+    @Test
+    void aGoodStateIsKeptUntilTheNewOneIsWhole() {
+        advance(donor, history.blocks());
+        var moments = new ArrayList<MemoryStore>();
+        MemoryStore store = history.town.founded.copy();
+        Executor copyingAfterEachStep = step -> {
+            step.run();
+            moments.add(store.copy());
+        };
+        Ledger ledger = Ledger.open(genesis, store, copyingAfterEachStep, OFTEN);
+        advance(ledger, 12);
+        Anchor own = ledger.certified();
+        Anchor snapshot = donor.snapshots().getFirst();
+        moments.clear();
+
+        ledger.restore(snapshot, List.of());
+        while (!ledger.certified().equals(snapshot)) {
+            assertThat(ledger.read(new Query.OfAccount(1)).anchor()).isEqualTo(own);
+            deliver(ledger, nextWanted(ledger));
+        }
+
+        assertThat(moments.stream()
+                        .map(this::open)
+                        .map(restarted -> restarted.read(new Query.OfAccount(1)).anchor()))
+                .containsOnly(own, snapshot);
+        store.scan(Table.STAGED_PIECES, left -> assertThat(left.size()).isZero());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void longRecordsTravelInChunksOfBoundedSizeThatAreEachChecked(boolean isEmpty) {
+        var heavy = new MemoryStore();
+        Founding founding = Founding.inStore(heavy, Town.FOUNDED_MILLIS);
+        IntStream.range(0, Roles.MAX_SPACES).forEach(_ -> founding.addSpace("", true));
+        for (int account = 0; account < 1100; account++) {
+            founding.addAccount(Account.member(Town.keyOf(0).publicKey(), 0, 1));
+            for (int space = 0; space < Roles.MAX_SPACES / 2; space++) {
+                founding.grant(account, space, Role.MEMBER);
+            }
+        }
+        Genesis ofHeavy = founding.finish("heavy", genesis.roster(), Genesis.Discipline.OFF);
+        Ledger source = Ledger.open(ofHeavy, heavy.copy(), Runnable::run, new Cadence(1, 1, 1, 1));
+        Action payment = Action.sign(ofHeavy.hash(), 0, Town.keyOf(0), 0, new Operation.Transfer(1, 1));
+        source.certify(Town.certified(history.town.applyUnchecked(source, List.of(payment))));
+
+        Ledger ledger = Ledger.open(ofHeavy, isEmpty ? new MemoryStore() : heavy);
+        ledger.restore(source.snapshots().getFirst(), List.of());
+        for (PieceId id; (id = nextWanted(ledger)) != null; fetched.add(id)) {
+            byte[] chunk = source.piece(id).orElseThrow();
+            assertThat(chunk.length).isLessThan(300 << 10);
+            byte[] changed = chunk.clone();
+            changed[chunk.length / 2] ^= 1;
+            assertThat(ledger.take(id, changed)).isEqualTo(Delivery.FORGED);
+            assertThat(ledger.take(id, chunk)).isEqualTo(Delivery.KEPT);
+        }
+
+        assertThat(fetched.stream().filter(id -> id.kind() == PieceId.Kind.ACCOUNTS))
+                .hasSizeGreaterThan(3);
+        assertThat(Town.read(ledger, new Query.OfAccount(1)).orElseThrow().balance())
+                .isEqualTo(2);
     }
 
     @Test
@@ -264,7 +332,7 @@ class SnapshotTest {
 
     private void restoreHotState(Ledger ledger) {
         ledger.restore(donor.snapshots().getFirst(), List.of());
-        while (!ledger.hasState()) {
+        while (ledger.isRestoring()) {
             assertThat(deliver(ledger, nextWanted(ledger))).isEqualTo(Delivery.KEPT);
         }
         assertThat(ledger.durable()).isEqualTo(donor.snapshots().getFirst());

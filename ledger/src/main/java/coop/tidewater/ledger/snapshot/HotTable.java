@@ -6,12 +6,10 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
-import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.state.StateSummary;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
-import java.util.Optional;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table that a node must hold whole before it applies a block. Each of its pieces is a subtree of its tree. */
@@ -52,38 +50,31 @@ enum HotTable {
         };
     }
 
-    Run read(Store.View view, int piece) {
-        return view.range(table, firstKeyOf(piece), firstKeyOf(piece) + PIECE_RECORDS);
+    /** One chunk's worth of a piece's records. */
+    Run read(Store.View view, int piece, int offset) {
+        return view.range(table, firstKeyOf(piece) + offset, firstKeyOf(piece + 1), Chunk.FULL_BYTES);
     }
 
-    /** Empty if these cannot be this table's records. */
-    Optional<Hash> rootOf(Run records) {
-        var leaves = new ArrayList<Hash>(records.size());
-        for (int i = 0; i < records.size(); i++) {
-            if (this != PAGE_ROOTS) {
-                leaves.add(Merkle.leafHash(records.values(), records.start(i), records.length(i)));
-            } else if (records.length(i) == Hash.BYTES) {
-                leaves.add(Hash.fromBytes(records.value(i)));
+    /** The leaves of a piece from that offset, as far as the view holds them without a gap. */
+    List<Hash> leaves(Store.View view, int piece, int offset) {
+        var leaves = new ArrayList<Hash>();
+        while (offset + leaves.size() < PIECE_RECORDS) {
+            long firstKey = firstKeyOf(piece) + offset + leaves.size();
+            Run records = read(view, piece, offset + leaves.size());
+            if (records.size() == 0 || records.key(records.size() - 1) != firstKey + records.size() - 1) {
+                break;
             }
+            leaves.addAll(leavesOf(records));
         }
-        return leaves.isEmpty() || leaves.size() < records.size()
-                ? Optional.empty()
-                : Optional.of(MerkleTree.of(leaves).root());
+        return leaves;
     }
 
-    static byte[] encode(Run records) {
-        var out = new Encoder(records.values().length + 4 * records.size()).varint(records.size());
-        for (int i = 0; i < records.size(); i++) {
-            out.varint(records.length(i)).raw(records.values(), records.start(i), records.length(i));
-        }
-        return out.toBytes();
-    }
-
-    Run decode(int piece, Decoder in) {
-        var records = new Run.Builder(table);
-        for (int count = in.varint(PIECE_RECORDS); records.size() < count; ) {
-            records.add(firstKeyOf(piece) + records.size(), in.bytes(Integer.MAX_VALUE));
-        }
-        return records.build();
+    /** A page's root is its own leaf. A record of any other length gets a leaf that no true page has. */
+    List<Hash> leavesOf(Run records) {
+        return IntStream.range(0, records.size())
+                .mapToObj(i -> this != PAGE_ROOTS
+                        ? Merkle.leafHash(records.values(), records.start(i), records.length(i))
+                        : records.length(i) == Hash.BYTES ? Hash.fromBytes(records.value(i)) : Hash.ZERO)
+                .toList();
     }
 }

@@ -1,7 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.ledger.state.State;
-import coop.tidewater.ledger.store.Run;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.state.StateSummary;
@@ -11,7 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +32,7 @@ public final class Manifest {
                 state.certifiedSummary(), hot -> state.certifiedTree(hot.table).subtreeRoots(HotTable.PIECE_LEVEL));
     }
 
-    StateSummary summary() {
+    public StateSummary summary() {
         return summary;
     }
 
@@ -62,13 +60,12 @@ public final class Manifest {
         return hotPiece.number() < roots.size() && roots.get(hotPiece.number()).equals(hotPiece.root());
     }
 
-    /** Whether these are the records of a piece that this manifest names. */
-    boolean vouchesFor(PieceId hotPiece, Run records) {
-        HotTable hot = HotTable.of(hotPiece.kind());
-        long recordsLeft = hot.extentIn(summary).count() - HotTable.firstKeyOf(hotPiece.number());
-        return records.size() == Math.min(recordsLeft, HotTable.PIECE_RECORDS)
-                && records.key(records.size() - 1) == HotTable.firstKeyOf(hotPiece.number()) + records.size() - 1
-                && hot.rootOf(records).equals(Optional.of(hotPiece.root()));
+    /** Whether these are all the leaves of a piece that this manifest names. */
+    boolean vouchesFor(PieceId hotPiece, List<Hash> leaves) {
+        long recordsLeft =
+                HotTable.of(hotPiece.kind()).extentIn(summary).count() - HotTable.firstKeyOf(hotPiece.number());
+        return leaves.size() == Math.min(recordsLeft, HotTable.PIECE_RECORDS)
+                && MerkleTree.of(leaves).root().equals(hotPiece.root());
     }
 
     private List<Hash> rootsOf(HotTable hot) {
@@ -79,7 +76,7 @@ public final class Manifest {
         return new Manifest(StateSummary.decode(in), _ -> in.list(Integer.MAX_VALUE, Hash::decode));
     }
 
-    byte[] bytes() {
+    public byte[] bytes() {
         var out = new Encoder();
         summary.encode(out);
         pieceRoots.values().forEach(roots -> out.list(roots, Hash::encode));

@@ -8,8 +8,10 @@ import coop.tidewater.protocol.wire.Encoder;
 /**
  * Names a piece of a snapshot by its place and by the hash that it must have. So it can be checked by itself, and any
  * peer can serve it from any of its snapshots in which that place has not changed.
+ *
+ * @param offset how many of the piece's records to leave out, since they came in earlier {@linkplain Chunk chunks}
  */
-public record PieceId(Kind kind, int number, Hash root) {
+public record PieceId(Kind kind, int number, Hash root, int offset) {
     public enum Kind {
         /** The roots of all the pieces of the next four kinds. Its own root is the block's state root. */
         MANIFEST,
@@ -21,15 +23,28 @@ public record PieceId(Kind kind, int number, Hash root) {
         POSTS
     }
 
+    public PieceId(Kind kind, int number, Hash root) {
+        this(kind, number, root, 0);
+    }
+
+    PieceId at(int otherOffset) {
+        return new PieceId(kind, number, root, otherOffset);
+    }
+
     public static PieceId manifestOf(BlockHeader block) {
         return new PieceId(Kind.MANIFEST, 0, block.stateRoot());
     }
 
     public static PieceId decode(Decoder in) {
-        return new PieceId(in.choice(Kind.values()), in.varint(Integer.MAX_VALUE), Hash.decode(in));
+        return new PieceId(
+                in.choice(Kind.values()),
+                in.varint(Integer.MAX_VALUE),
+                Hash.decode(in),
+                in.varint(HotTable.PIECE_RECORDS - 1));
     }
 
     public void encode(Encoder out) {
         root.encode(out.choice(kind).varint(number));
+        out.varint(offset);
     }
 }

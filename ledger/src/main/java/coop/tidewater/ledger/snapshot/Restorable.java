@@ -7,11 +7,15 @@ import java.util.List;
 
 /** A ledger as it takes its state from peers. Only its writer calls this. */
 public interface Restorable {
-    /** False from {@link #restore} until the hot state is whole, and from the start on a disk whose state is not. */
+    /** False on a disk whose hot state is not whole, until it has been restored. */
     boolean hasState();
 
+    /** True from {@link #restore} until the snapshot's state is loaded. */
+    boolean isRestoring();
+
     /**
-     * Gives up the present state and the uncertified blocks, to reach the state of this block instead.
+     * Begins to gather the state of this block. The present state stays, in memory and on the disk, until that one is whole;
+     * but no block may be applied to it meanwhile.
      *
      * @param snapshot a block whose certificate the caller has checked
      * @param changes all those between this ledger's roster and the roster after that block, also checked

@@ -6,43 +6,64 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the hot tables into those of a snapshot, in place. It compares what the disk holds with the manifest, piece by
- * piece, and asks for what differs. It does not matter why they differ, so the same steps bring an old state up to date,
- * fill an empty disk, mend wrong records, and resume a restoration that was cut short.
+ * Gathers a snapshot's hot state. It compares what the disk holds with the manifest, piece by piece, and asks for what
+ * differs. It does not matter why they differ, so the same steps bring an old state up to date, fill an empty disk, mend
+ * wrong records, and resume a restoration that was cut short.
+ *
+ * <p>Beside a good state it only fills the {@link Staging}. A second restoration, in place, then finds all that it needs there.
  */
 public final class Restoration {
     private static final byte[] MARK = {1};
 
+    public enum Place {
+        STAGING,
+        TABLES
+    }
+
     private final Store store;
     private final WriteBehind disk;
+    private final Staging staging;
+    private final Place place;
     private final Set<PieceId> lacking = new HashSet<>();
+    private final Queue<PieceId> unsought = new ArrayDeque<>();
     private final List<PieceId> unannounced = new ArrayList<>();
+    /** For each chunk that is awaited and is not its piece's first, the leaves from its offset on. */
+    private final Map<PieceId, List<Hash>> provedLeaves = new HashMap<>();
+
     private final Optional<Manifest> onDisk;
     private @Nullable Manifest manifest;
     private boolean isAfresh = true;
 
     /** @param onDisk of what the store holds, if that is known. It saves reading and hashing all of it */
-    public Restoration(Store store, WriteBehind disk, Optional<Manifest> onDisk, BlockHeader block) {
+    public Restoration(Staging staging, Place place, Optional<Manifest> onDisk, BlockHeader block) {
+        this.store = staging.store();
+        this.disk = staging.disk();
+        this.staging = staging;
+        this.place = place;
         this.onDisk = onDisk;
-        this.store = store;
-        this.disk = disk;
         need(PieceId.manifestOf(block));
     }
 
     /** Present once every piece has been submitted to the disk. */
-    public Optional<StateSummary> result() {
-        return Optional.ofNullable(manifest).filter(_ -> lacking.isEmpty()).map(Manifest::summary);
+    public Optional<Manifest> result() {
+        return Optional.ofNullable(manifest).filter(_ -> lacking.isEmpty());
     }
 
     public Shortfall takeShortfall() {
@@ -57,11 +78,20 @@ public final class Restoration {
         if (!lacking.contains(id)) {
             return Delivery.SURPLUS;
         }
-        boolean isGenuine = manifest == null ? takeManifest(id, bytes) : takeRecords(manifest, id, bytes);
+        boolean isGenuine = manifest == null ? takeManifest(id, bytes) : takeChunk(id, bytes);
         if (!isGenuine) {
             return Delivery.FORGED;
         }
         lacking.remove(id);
+        if (place == Place.STAGING && id.kind() != PieceId.Kind.MANIFEST) {
+            staging.put(id, bytes);
+        }
+        for (PieceId next; (next = unsought.poll()) != null; ) {
+            PieceId wanted = next;
+            if (staging.get(wanted).filter(staged -> takeChunk(wanted, staged)).isEmpty()) {
+                need(wanted);
+            }
+        }
         return Delivery.KEPT;
     }
 
@@ -76,8 +106,8 @@ public final class Restoration {
             for (HotTable hot : HotTable.values()) {
                 offered.piecesOf(hot).stream()
                         .filter(piece -> !onDisk.map(known -> known.names(piece))
-                                .orElseGet(() -> offered.vouchesFor(piece, hot.read(held, piece.number()))))
-                        .forEach(this::need);
+                                .orElseGet(() -> offered.vouchesFor(piece, hot.leaves(held, piece.number(), 0))))
+                        .forEach(unsought::add);
                 deleteFrom(held, hot.table, hot.extentIn(offered.summary()).count());
             }
             deleteFrom(
@@ -90,21 +120,39 @@ public final class Restoration {
 
     /** An earlier restoration may have been on its way to a later block, with more records. */
     private void deleteFrom(Store.View held, Table table, long firstKey) {
-        Run surplus = held.range(table, firstKey, Long.MAX_VALUE);
-        var deletions = new Run.Builder(table);
-        for (int i = 0; i < surplus.size(); i++) {
-            deletions.add(surplus.key(i), new byte[0]);
+        if (place == Place.TABLES) {
+            var batch = new Batch();
+            batch.add(held.range(table, firstKey, Long.MAX_VALUE).deletions());
+            disk.submit(batch);
         }
-        var batch = new Batch();
-        batch.add(deletions.build());
-        disk.submit(batch);
     }
 
-    private boolean takeRecords(Manifest trusted, PieceId id, byte[] bytes) {
-        Run records = Decoder.whole(bytes, in -> HotTable.of(id.kind()).decode(id.number(), in));
-        if (!trusted.vouchesFor(id, records)) {
+    private boolean takeChunk(PieceId id, byte[] bytes) {
+        Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
+        List<Hash> own = HotTable.of(id.kind()).leavesOf(chunk.records());
+        List<Hash> leaves = provedLeaves.get(id);
+        if (leaves == null) {
+            leaves = Stream.concat(own.stream(), chunk.laterLeaves().stream()).toList();
+            if (!Objects.requireNonNull(manifest).vouchesFor(id, leaves)) {
+                return false;
+            }
+        }
+        if (!chunk.endsWhereItShould(leaves.size()) || !own.equals(leaves.subList(0, own.size()))) {
             return false;
         }
+        provedLeaves.remove(id);
+        if (own.size() < leaves.size()) {
+            PieceId rest = id.at(id.offset() + own.size());
+            provedLeaves.put(rest, List.copyOf(leaves.subList(own.size(), leaves.size())));
+            unsought.add(rest);
+        }
+        if (place == Place.TABLES) {
+            write(id, chunk.records());
+        }
+        return true;
+    }
+
+    private void write(PieceId id, Run records) {
         var batch = new Batch();
         batch.add(records);
         if (id.kind() == PieceId.Kind.PAGE_ROOTS) {
@@ -112,14 +160,13 @@ public final class Restoration {
         }
         disk.awaitRoom();
         disk.submit(batch);
-        return true;
     }
 
     /** They are marked in one write with their new roots, so an old page is never taken for the new one. */
     private Run pagesChangedBy(PieceId id, Run roots) {
         var changed = new Run.Builder(Table.MISSING_PAGES);
         try (Store.View held = store.view()) {
-            List<Run> before = List.of(HotTable.PAGE_ROOTS.read(held, id.number()));
+            List<Run> before = List.of(HotTable.PAGE_ROOTS.read(held, id.number(), id.offset()));
             for (int i = 0; i < roots.size(); i++) {
                 if (!Arrays.equals(Run.find(before, roots.key(i)).orElse(null), roots.value(i))) {
                     changed.add(roots.key(i), MARK);

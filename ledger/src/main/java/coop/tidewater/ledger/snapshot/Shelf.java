@@ -73,7 +73,7 @@ public final class Shelf implements AutoCloseable {
                         : Optional.empty();
             case ACCOUNTS, SPACES, GOVERNANCE, PAGE_ROOTS ->
                 snapshot.manifest.names(id)
-                        ? Optional.of(HotTable.encode(HotTable.of(id.kind()).read(snapshot.view, id.number())))
+                        ? Optional.of(Chunk.read(snapshot.view, id).bytes())
                         : Optional.empty();
             case POSTS -> WholePage.read(snapshot.view, id).map(WholePage::bytes);
         };

@@ -74,8 +74,16 @@ public final class MemoryStore implements Store {
         Table.STATE.forEach(table -> frozen.put(table, new TreeMap<>(records(table))));
         return new View() {
             @Override
-            public Run range(Table table, long firstKey, long endKey) {
-                return Run.of(table, Objects.requireNonNull(frozen.get(table)).subMap(firstKey, endKey));
+            public Run range(Table table, long firstKey, long endKey, int enoughBytes) {
+                var run = new Run.Builder(table);
+                Objects.requireNonNull(frozen.get(table))
+                        .subMap(firstKey, endKey)
+                        .forEach((key, value) -> {
+                            if (run.valueBytes() < enoughBytes) {
+                                run.add(key, value);
+                            }
+                        });
+                return run.build();
             }
 
             @Override

@@ -208,8 +208,8 @@ public final class RocksStore implements Store {
         Snapshot snapshot = call("freeze the state", database::getSnapshot);
         return new View() {
             @Override
-            public Run range(Table table, long firstKey, long endKey) {
-                return call("read", () -> read(snapshot, table, firstKey, endKey));
+            public Run range(Table table, long firstKey, long endKey, int enoughBytes) {
+                return call("read", () -> read(snapshot, table, firstKey, endKey, enoughBytes));
             }
 
             @Override
@@ -219,7 +219,8 @@ public final class RocksStore implements Store {
         };
     }
 
-    private Run read(Snapshot snapshot, Table table, long firstKey, long endKey) throws RocksDBException {
+    private Run read(Snapshot snapshot, Table table, long firstKey, long endKey, int enoughBytes)
+            throws RocksDBException {
         try (var end = new Slice(keyBytes(endKey));
                 var options = new ReadOptions()
                         .setFillCache(false)
@@ -227,7 +228,9 @@ public final class RocksStore implements Store {
                         .setIterateUpperBound(end);
                 RocksIterator records = database.newIterator(family(table), options)) {
             var run = new Run.Builder(table);
-            for (records.seek(keyBytes(firstKey)); records.isValid(); records.next()) {
+            for (records.seek(keyBytes(firstKey));
+                    records.isValid() && run.valueBytes() < enoughBytes;
+                    records.next()) {
                 run.add(ByteBuffer.wrap(records.key()).getLong(), records.value());
             }
             records.status();

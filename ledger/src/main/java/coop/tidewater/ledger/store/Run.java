@@ -70,6 +70,11 @@ public final class Run {
         return ends[index] - start(index);
     }
 
+    /** A run that deletes these records. */
+    public Run deletions() {
+        return new Run(table, keys, new int[keys.length], new byte[0]);
+    }
+
     /** The value in the newest of these runs that has the key. */
     public static Optional<byte[]> find(Iterable<Run> newestFirst, long key) {
         for (Run run : newestFirst) {

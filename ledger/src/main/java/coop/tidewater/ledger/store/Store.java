@@ -27,7 +27,12 @@ public interface Store extends AutoCloseable {
 
     interface View extends AutoCloseable {
         /** The records from the first key up to, but not including, the end. */
-        Run range(Table table, long firstKey, long endKey);
+        default Run range(Table table, long firstKey, long endKey) {
+            return range(table, firstKey, endKey, Integer.MAX_VALUE);
+        }
+
+        /** The same, but it stops after the record with which the values have reached that many bytes. */
+        Run range(Table table, long firstKey, long endKey, int enoughBytes);
 
         @Override
         void close();

@@ -23,6 +23,11 @@ public enum Table {
     /** By a checkpoint's height, the bytes of the blocks since the one before. */
     HISTORY_SIZES,
 
+    /** The pieces of a snapshot that is being fetched beside a good state. */
+    STAGED_PIECES,
+    /** One record, which names that snapshot, from when it is whole until it has replaced the state. */
+    STAGED_SNAPSHOT,
+
     /** One record, which names the last checkpoint. It comes last, so a store that has it is wholly founded. */
     CHECKPOINT;
 

@@ -53,7 +53,7 @@ public final class Restorer {
         Delivery delivery = ledger.take(piece.id(), piece.bytes());
         replica.accept(core -> core.checked(peer, piece, delivery));
         BlockHeader snapshot = target;
-        if (snapshot != null && ledger.hasState()) {
+        if (snapshot != null && !ledger.isRestoring()) {
             target = null;
             Applied head = ledger.head();
             replica.accept(core -> core.restored(snapshot, head));

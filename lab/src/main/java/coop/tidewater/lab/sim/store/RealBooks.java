@@ -181,6 +181,11 @@ public final class RealBooks implements Books {
     }
 
     @Override
+    public boolean isRestoring() {
+        return ledger.isRestoring();
+    }
+
+    @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
         skippedHeight = Math.max(skippedHeight, snapshot.header().height());
         ledger.restore(snapshot, changes);

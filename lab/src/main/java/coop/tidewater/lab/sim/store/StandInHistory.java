@@ -94,7 +94,7 @@ public final class StandInHistory {
                 previous.hash(genesis.hash()),
                 Hash.ZERO,
                 Hash.of(body),
-                Hash.ZERO,
+                previous.stateRoot(),
                 Hash.of(eventsHash),
                 next.equals(roster) ? Optional.empty() : Optional.of(next.hash()));
         return new Page(header, round.events(), body, next);
@@ -195,6 +195,11 @@ public final class StandInHistory {
         @Override
         public Optional<byte[]> piece(PieceId id) {
             return snapshots.piece(id);
+        }
+
+        @Override
+        public boolean isRestoring() {
+            return !hasState();
         }
 
         @Override

@@ -1,0 +1,67 @@
+package coop.tidewater.ledger.snapshot;
+
+import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.Optional;
+
+/** Where a snapshot's chunks wait, as they came, while the state that they are to replace is still of use. */
+public record Staging(Store store, WriteBehind disk) {
+    /** A staged snapshot that is whole. From when this is saved, even a restart goes on to install it. */
+    public record Whole(Anchor block, List<EpochChange> changes, byte[] manifest) {
+        private static Whole decode(Decoder in) {
+            return new Whole(
+                    Anchor.decode(in), in.list(Integer.MAX_VALUE, EpochChange::decode), in.bytes(Integer.MAX_VALUE));
+        }
+
+        private void encode(Encoder out) {
+            block.encode(out);
+            out.list(changes, EpochChange::encode).bytes(manifest);
+        }
+    }
+
+    void put(PieceId id, byte[] chunk) {
+        submit(Run.of(Table.STAGED_PIECES, keyOf(id), chunk));
+    }
+
+    /** Whatever was last staged in that place, which may be of another snapshot. */
+    Optional<byte[]> get(PieceId id) {
+        return disk.get(Table.STAGED_PIECES, keyOf(id));
+    }
+
+    /** Writes reach the disk in order, so no loss of power can leave the old state changed and this record missing. */
+    public void commit(Whole snapshot) {
+        submit(Run.of(Table.STAGED_SNAPSHOT, 0, snapshot::encode));
+    }
+
+    public Optional<Whole> committed() {
+        return disk.get(Table.STAGED_SNAPSHOT, 0).map(bytes -> Decoder.whole(bytes, Whole::decode));
+    }
+
+    /** Submits the batch that completes a snapshot, and clears all this away with it. */
+    public void clearWith(Batch batch) {
+        batch.add(Run.of(Table.STAGED_SNAPSHOT, 0, new byte[0]));
+        disk.drain();
+        store.scan(Table.STAGED_PIECES, chunks -> batch.add(chunks.deletions()));
+        disk.submit(batch);
+    }
+
+    private void submit(Run run) {
+        var batch = new Batch();
+        batch.add(run);
+        disk.awaitRoom();
+        disk.submit(batch);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // A chunk that is looked for in the wrong place is only fetched again.
+    private static long keyOf(PieceId id) {
+        return ((long) id.kind().ordinal() << 48) + HotTable.firstKeyOf(id.number()) + id.offset();
+    }
+}
