@@ -5,6 +5,7 @@ import coop.tidewater.lab.liar.Flooder;
 import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.liar.Tricks;
 import coop.tidewater.lab.liar.Twist;
+import coop.tidewater.lab.liar.WitnessTimer;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.protocol.Genesis;
 import java.util.ArrayList;
@@ -79,7 +80,7 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
         boolean toAll = dice.chance(0.5);
         int burst = dice.oneOf(1, 2, 8);
         int beats = dice.from(1, 10);
-        return switch (dice.from(0, 19)) {
+        return switch (dice.from(0, 21)) {
             case 0, 1 -> Trouble.Lie.of(new Fault.Fork(dice.from(2, nodes - 1)), gang);
             case 2, 3 -> Trouble.Lie.of(new Fault.ForkBomb(), gang);
             case 4 -> Trouble.Lie.of(new Fault.Withhold(), gang);
@@ -98,6 +99,7 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
             case 16 -> new Trouble.Lie(gang, "false vouches", Tricks::vouchFalsely);
             case 17 -> new Trouble.Lie(gang, "swallowed parcels", Tricks::swallowParcels);
             case 18 -> new Trouble.Lie(gang, "withheld receipts", _ -> Tricks.withholdReceipts());
+            case 19, 20 -> new Trouble.Lie(gang, "timed witnesses", WitnessTimer::new);
             default ->
                 toAll
                         ? new Trouble.Lie(gang, "naming a relic", Antiquarian::new)

@@ -59,6 +59,11 @@ final class Script {
         return this;
     }
 
+    Script withRules(Rules other) {
+        rules = _ -> other;
+        return this;
+    }
+
     Script withLongPosts() {
         postBytes = "{\"median\": 12000, \"p99\": 16000}";
         return this;

@@ -56,6 +56,7 @@ final class Author {
     private final Hashgraph graph;
     private final Tips tips;
     private final Gate gate;
+    private final Slowdown slowdown;
     private final Chain chain;
     private final Outbox outbox;
     private final Consumer<Event> publish;
@@ -80,7 +81,7 @@ final class Author {
     private long awaitedRound;
     private long awaitedUntilMillis;
 
-    Author(Epoch.Parts parts, Gate gate, @Nullable EventRef newest, Consumer<Event> publish) {
+    Author(Epoch.Parts parts, Gate gate, Slowdown slowdown, @Nullable EventRef newest, Consumer<Event> publish) {
         this.context = parts.context();
         this.roster = parts.roster();
         this.pace = parts.pace();
@@ -89,6 +90,7 @@ final class Author {
         this.chain = parts.chain();
         this.outbox = parts.outbox();
         this.gate = gate;
+        this.slowdown = slowdown;
         this.newest = newest;
         this.publish = publish;
         this.self = roster.creatorOf(context.self());
@@ -138,6 +140,12 @@ final class Author {
         boolean isBusy = graph.decidedRound() < busyUntilRound || outbox.hasPayload() || !gate.isPassed();
         boolean isCrawling = chain.backlogBlocks() > MAX_UNCERTIFIED_ROUNDS;
         int gapMillis = isCrawling ? CRAWL_MILLIS : isBusy ? context.tempo().eventMillis() : pace.heartbeatMillis();
+        // Only for memory's sake, but nothing that hurries an event may go round it.
+        double stretch = slowdown.ofOwnEvents();
+        long slowedMillis = createdMillis + (int) (stretch * pace.eventMillis());
+        if (stretch > 1 && now < slowedMillis) {
+            return Math.min(slowedMillis, now + pace.heartbeatMillis());
+        }
         long dueMillis = Math.max(lookMillis, createdMillis + gapMillis);
         boolean isEager = isBusy && !isCrawling && hasNoneToSpare;
         long earliestMillis = isEager ? Math.max(lookMillis, createdMillis + LOOK_MILLIS) : dueMillis;
@@ -200,8 +208,10 @@ final class Author {
                         <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
                 witnessMillis = context.nowMillis();
             }
-            boolean mayCarry =
-                    isCurrent && index < Limits.FREE_EVENTS_PER_ROUND && draft.round() >= chain.certifiedRound();
+            boolean mayCarry = isCurrent
+                    && slowdown.ofOwnEvents() <= 1
+                    && index < Limits.FREE_EVENTS_PER_ROUND
+                    && draft.round() >= chain.certifiedRound();
             create(new Slot(self, draft.round(), index), parents, mayCarry);
         }
     }

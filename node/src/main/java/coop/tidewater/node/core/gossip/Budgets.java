@@ -34,6 +34,7 @@ final class Budgets {
     private final Context context;
     private final int tolerated;
     private final Tips tips;
+    private final Slowdown slowdown;
     private final int turnMillis;
     private final double eventsPerSecond;
     /** An event with this much payload fills its creator's link. A larger one counts for more than one. */
@@ -43,7 +44,8 @@ final class Budgets {
     private final List<Allowance> sponsored;
     private final long[] claimedRounds;
 
-    Budgets(Context context, Roster roster, Pace pace, Tips tips) {
+    Budgets(Context context, Roster roster, Pace pace, Tips tips, Slowdown slowdown) {
+        this.slowdown = slowdown;
         int rosterSize = roster.size();
         tolerated = roster.tolerated();
         this.tips = tips;
@@ -59,7 +61,9 @@ final class Budgets {
 
     boolean canPayOwn(int creator) {
         double perSecond = OWN_PACES * eventsPerSecond;
-        return own.get(creator).refill(context.nowMillis(), perSecond, SAVED_SECONDS * perSecond) > 0;
+        return own.get(creator)
+                        .refill(context.nowMillis(), perSecond / slowdown.ofCreator(creator), SAVED_SECONDS * perSecond)
+                > 0;
     }
 
     void payOwn(Sketch sketch, long highestRound) {
@@ -89,13 +93,18 @@ final class Budgets {
     /** At most enough for an honest creator that named a few events of every liar's before it saw that they fork. */
     double sponsorsBalance(int creator) {
         double most = Math.max(SAVED_SECONDS * eventsPerSecond, own.size());
-        return sponsored.get(creator).refill(context.nowMillis(), eventsPerSecond, most);
+        return sponsored.get(creator).refill(context.nowMillis(), eventsPerSecond / slowdown.ofSponsor(creator), most);
     }
 
     /** What was hard to get here would be hard to get for all who are shown it by this node. So a sponsor goes unnamed. */
     void sponsor(int sponsor, Sketch sketch) {
         tips.shun(sponsor, context.nowMillis(), (long) (SHUN_MILLIS_PER_SPONSORED * cost(sketch)));
         sponsored.get(sponsor).spend(cost(sketch));
+        slowdown.sponsored(sponsor, sketch.ref(), (int) cost(sketch));
+    }
+
+    void admitted(Sketch sketch) {
+        slowdown.admitted(sketch.ref(), (int) cost(sketch));
     }
 
     private double cost(Sketch sketch) {

@@ -93,8 +93,9 @@ public final class Epoch implements Intake.Listener {
         gossip = new Gossip(parts, relays, this::signedRound);
         vouching = new Vouching(parts);
         forkers = new Forkers(parts);
-        intake = new Intake(context, roster, pace, graph, tips, this);
-        author = chain.isSeated() ? new Author(parts, gate, newest, this::publish) : null;
+        var slowdown = new Slowdown(roster.size(), roster.tolerated(), self, pace.eventMillis(), graph::decidedRound);
+        intake = new Intake(context, roster, pace, graph, tips, slowdown, this);
+        author = chain.isSeated() ? new Author(parts, gate, slowdown, newest, this::publish) : null;
         advancedMillis = context.nowMillis();
         context.tempo().keep(pace, roster.size());
         outbox.uplink().keep(pace, roster.size());

@@ -72,13 +72,20 @@ final class Intake {
     private long reconsiderMillis = Long.MAX_VALUE;
     private long reconsideredMillis;
 
-    Intake(Context context, Roster roster, Pace pace, Hashgraph graph, Tips tips, Listener listener) {
+    Intake(
+            Context context,
+            Roster roster,
+            Pace pace,
+            Hashgraph graph,
+            Tips tips,
+            Slowdown slowdown,
+            Listener listener) {
         this.context = context;
         this.roster = roster;
         this.graph = graph;
         this.tips = tips;
         this.listener = listener;
-        this.budgets = new Budgets(context, roster, pace, tips);
+        this.budgets = new Budgets(context, roster, pace, tips, slowdown);
         this.orphans = new Orphans(roster.size());
         this.pushes = new Pushes(roster.size(), pace, graph, orphans);
         this.mismatches = new Mismatches(context, roster, graph, tips);
@@ -407,6 +414,7 @@ final class Intake {
                 if (mismatches.namesARelic(orphan)) {
                     tips.shun(event.creator(), context.nowMillis(), Tips.MAX_SHUN_MILLIS);
                 }
+                budgets.admitted(orphan.sketch);
                 tips.admitted(event, context.nowMillis());
                 listener.admitted(event, orphan.bringer == Orphan.FROM_LOG);
                 repair.admitted(event.ref(), ready::add);
