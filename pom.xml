@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>hashgraph</module>
     <module>ledger</module>
+    <module>replica</module>
     <module>client</module>
     <module>node</module>
     <module>lab</module>

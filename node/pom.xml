@@ -8,17 +8,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>node</artifactId>
-  <description>Gossip, the event log, certifying, catch-up, the HTTP API.</description>
+  <description>Sockets, disk and threads around the replica; the HTTP API.</description>
 
   <dependencies>
     <dependency>
       <groupId>coop.tidewater</groupId>
-      <artifactId>hashgraph</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>coop.tidewater</groupId>
-      <artifactId>ledger</artifactId>
+      <artifactId>replica</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     private static final List<String> MODULES =
-            List.of("protocol", "hashgraph", "ledger", "client", "node", "lab", "cli");
+            List.of("protocol", "hashgraph", "ledger", "replica", "client", "node", "lab", "cli");
     private static final List<String> REPLICAS_PARTS =
-            List.of("message", "edge", "shared", "outbox", "chain", "recovery", "gossip");
+            List.of("wire", "host", "peers", "mempool", "certify", "sync", "dag");
     private static final String[] STATE_MACHINES = {
-        "coop.tidewater.hashgraph..", "coop.tidewater.client.failover..", "coop.tidewater.node.core.."
+        "coop.tidewater.hashgraph..", "coop.tidewater.client.failover..", "coop.tidewater.replica.."
     };
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -27,14 +27,14 @@ class ArchitectureTest {
 
     @Test
     void theReplicasPartsAreHiddenAndEachUsesOnlyThoseAboveIt() {
-        requireLayers("coop.tidewater.node.core.", REPLICAS_PARTS);
-        for (String part : REPLICAS_PARTS.subList(REPLICAS_PARTS.indexOf("shared"), REPLICAS_PARTS.size())) {
+        requireLayers("coop.tidewater.replica.", REPLICAS_PARTS);
+        for (String part : REPLICAS_PARTS.subList(REPLICAS_PARTS.indexOf("peers"), REPLICAS_PARTS.size())) {
             noClasses()
                     .that()
-                    .resideOutsideOfPackage("coop.tidewater.node.core..")
+                    .resideOutsideOfPackage("coop.tidewater.replica..")
                     .should()
                     .dependOnClassesThat()
-                    .resideInAPackage("coop.tidewater.node.core." + part)
+                    .resideInAPackage("coop.tidewater.replica." + part)
                     .check(PRODUCT);
         }
     }

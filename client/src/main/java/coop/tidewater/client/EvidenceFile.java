@@ -9,7 +9,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /** Proof that a node lied, which anyone who knows the network's id can check offline. */
-public record EvidenceFile(Lineage lineage, Evidence evidence) {
+public record EvidenceFile(RosterChain lineage, Evidence evidence) {
     private static final String MAGIC = "commons/evidence/1";
 
     /** Gives the liar's seat, or throws an {@link UnprovedException}. */
@@ -20,7 +20,7 @@ public record EvidenceFile(Lineage lineage, Evidence evidence) {
     }
 
     public static EvidenceFile fromBytes(byte[] bytes) {
-        return Decoder.whole(bytes, in -> new EvidenceFile(Lineage.decode(MAGIC, in), Evidence.decode(in)));
+        return Decoder.whole(bytes, in -> new EvidenceFile(RosterChain.decode(MAGIC, in), Evidence.decode(in)));
     }
 
     public byte[] bytes() {

@@ -10,7 +10,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /** A receipt with its action and the chain of rosters: anyone who knows the network's id can check it, offline, for ever. */
-public record ReceiptFile(Lineage lineage, Action action, Receipt receipt) {
+public record ReceiptFile(RosterChain lineage, Action action, Receipt receipt) {
     private static final String MAGIC = "commons/receipt/1";
 
     /**
@@ -32,7 +32,7 @@ public record ReceiptFile(Lineage lineage, Action action, Receipt receipt) {
 
     public static ReceiptFile fromBytes(byte[] bytes) {
         return Decoder.whole(
-                bytes, in -> new ReceiptFile(Lineage.decode(MAGIC, in), Action.decode(in), Receipt.decode(in)));
+                bytes, in -> new ReceiptFile(RosterChain.decode(MAGIC, in), Action.decode(in), Receipt.decode(in)));
     }
 
     public byte[] bytes() {

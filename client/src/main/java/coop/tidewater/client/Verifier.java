@@ -39,8 +39,8 @@ public final class Verifier {
     }
 
     /** The way to the roster of an epoch that is known. */
-    public Lineage lineage(long epoch) {
-        return new Lineage(genesis().orElseThrow(), List.copyOf(changes).subList(0, Math.toIntExact(epoch)));
+    public RosterChain lineage(long epoch) {
+        return new RosterChain(genesis().orElseThrow(), List.copyOf(changes).subList(0, Math.toIntExact(epoch)));
     }
 
     int rosterCount() {

@@ -6,8 +6,8 @@ import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Restoration;
-import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.Batch;
@@ -58,9 +58,9 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
 
     private final Genesis genesis;
-    private final Vault vault;
+    private final Storage vault;
     private final Cadence cadence;
-    private volatile @Nullable Books books;
+    private volatile @Nullable LoadedState books;
     /** Where the ledger stands while it has no books. */
     private volatile Anchor lastSeen;
 
@@ -68,13 +68,13 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     /** Readers cannot stop the node, so they leave what they find for the writer. */
     private volatile @Nullable StoreException damage;
 
-    private Ledger(Genesis genesis, Vault vault, Cadence cadence) {
+    private Ledger(Genesis genesis, Storage vault, Cadence cadence) {
         Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
         this.genesis = genesis;
         this.vault = vault;
         this.cadence = cadence;
         this.lastSeen = checkpoint.anchor();
-        this.books = Books.open(genesis, vault, checkpoint, cadence).orElse(null);
+        this.books = LoadedState.open(genesis, vault, checkpoint, cadence).orElse(null);
     }
 
     /** Opens the ledger in {@code folder} at its newest certified block. The founding state is read only the first time. */
@@ -107,7 +107,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     public static Ledger open(
             Genesis genesis, Store store, Executor diskThread, Cadence cadence, long maxHistoryBytes) {
         try {
-            var ledger = new Ledger(genesis, Vault.open(genesis, store, diskThread, maxHistoryBytes), cadence);
+            var ledger = new Ledger(genesis, Storage.open(genesis, store, diskThread, maxHistoryBytes), cadence);
             Optional<Staging.Whole> staged = ledger.vault.staging().committed();
             if (staged.isPresent()) {
                 ledger.install(staged.get());
@@ -122,7 +122,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** For an {@link Audit}, which is to find a bad block itself: it stops at the last checkpoint, and prunes nothing. */
     public static Ledger openAtCheckpoint(Genesis genesis, Store store) {
-        return new Ledger(genesis, Vault.open(genesis, store, Runnable::run, KEEP_ALL_HISTORY), Cadence.STANDARD);
+        return new Ledger(genesis, Storage.open(genesis, store, Runnable::run, KEEP_ALL_HISTORY), Cadence.STANDARD);
     }
 
     /** The thread ends by itself when idle, so there is nothing to shut down. */
@@ -131,12 +131,12 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
     }
 
-    Vault vault() {
+    Storage vault() {
         return vault;
     }
 
-    Books books() {
-        Books held = books;
+    LoadedState books() {
+        LoadedState held = books;
         if (held == null) {
             throw new NotHeldException("its state");
         }
@@ -251,7 +251,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         batch.add(checkpoint.toRun());
         vault.staging().clearWith(batch);
         vault.disk().drain();
-        Books loaded = Books.open(genesis, vault, checkpoint, cadence)
+        LoadedState loaded = LoadedState.open(genesis, vault, checkpoint, cadence)
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
         loaded.replayOwnBlocks(vault.history());
         books = loaded;
@@ -269,7 +269,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     @Override
     public void close() {
         try (Store _ = vault.store();
-                Shelf _ = vault.shelf()) {
+                SnapshotStore _ = vault.shelf()) {
             if (!durable().equals(certified())) {
                 books().archivist().startSync();
             }
@@ -306,13 +306,13 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** The block that readers see. */
     public Anchor certified() {
-        Books held = books;
+        LoadedState held = books;
         return held == null ? lastSeen : held.state().anchor();
     }
 
     /** The newest certified block that would survive power loss. */
     public Anchor durable() {
-        Books held = books;
+        LoadedState held = books;
         return held == null ? lastSeen : held.archivist().durable();
     }
 
@@ -327,13 +327,13 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
     public Standing standing(Action action) {
-        Books held = books;
+        LoadedState held = books;
         return held == null ? Standing.OPEN : held.state().standing(action);
     }
 
     /** As far as the certified state shows; empty if it has no such account. It never waits for the disk. */
     public Optional<Affiliation> affiliation(long account) {
-        Books held = books;
+        LoadedState held = books;
         return held == null
                 ? Optional.empty()
                 : held.state().certifiedAccount(account).map(found -> new Affiliation(found.coop(), 1));

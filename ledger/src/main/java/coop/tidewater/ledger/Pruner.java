@@ -1,6 +1,6 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.snapshot.Shelf;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -38,7 +38,7 @@ final class Pruner {
         var sizes = new TreeMap<Long, byte[]>(
                 Map.of(height, new Encoder().varint(bytes).toBytes()));
         long prunedHeight = 0;
-        while (keptBytes > maxBytes && stretches.size() > Shelf.SNAPSHOTS && stretches.firstKey() < height) {
+        while (keptBytes > maxBytes && stretches.size() > SnapshotStore.SNAPSHOTS && stretches.firstKey() < height) {
             Map.Entry<Long, Long> oldest = stretches.pollFirstEntry();
             keptBytes -= oldest.getValue();
             prunedHeight = oldest.getKey();

@@ -4,7 +4,7 @@
  * <pre>
  * Applying     CheckedEvent, BlockMaker, Books, Applied; state/ holds the records, and tree/ hashes them
  * Receipts     Outcomes, Receipts, ReceiptIndex, ReceiptPages, History, Toll
- * The disk     Vault, Archivist, Checkpoint, Cadence, Pruner; store/ is the database
+ * The disk     Storage, Checkpointer, Checkpoint, Cadence, Pruner; store/ is the database
  * Beginning    Founding, FoundingPosts; snapshot/ for a node that begins again
  * Checking     Audit, DivergenceException
  * </pre>

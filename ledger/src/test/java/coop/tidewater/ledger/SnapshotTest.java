@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.RocksStore;
@@ -291,9 +291,10 @@ class SnapshotTest {
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, always, 0);
         advance(ledger, history.blocks());
 
-        assertThat(ledger.blocks(history.blocks() - Shelf.SNAPSHOTS - 1, 1)).isEmpty();
-        assertThat(ledger.blocks(history.blocks() - Shelf.SNAPSHOTS + 1, Long.MAX_VALUE))
-                .hasSize(Shelf.SNAPSHOTS);
+        assertThat(ledger.blocks(history.blocks() - SnapshotStore.SNAPSHOTS - 1, 1))
+                .isEmpty();
+        assertThat(ledger.blocks(history.blocks() - SnapshotStore.SNAPSHOTS + 1, Long.MAX_VALUE))
+                .hasSize(SnapshotStore.SNAPSHOTS);
         assertThat(ledger.stateHashAt(1)).isEmpty();
         assertHoldsEverything(ledger);
     }

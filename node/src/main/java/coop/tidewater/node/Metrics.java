@@ -2,9 +2,9 @@ package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.node.net.Traffic;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Progress;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
 
 /** What a node shows at /metrics. Each figure is read when asked for, so none costs anything in between. */
 record Metrics(PrometheusRegistry registry) {
-    void watch(RealEffects parts, Tally tally, Ledger ledger) {
+    void watch(RealEffects parts, Counters tally, Ledger ledger) {
         watchProcess();
         watchLinks(parts.mesh().traffic());
         watchReplica(parts.loop(), tally);
@@ -63,7 +63,7 @@ record Metrics(PrometheusRegistry registry) {
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
     }
 
-    private void watchReplica(ReplicaLoop loop, Tally tally) {
+    private void watchReplica(ReplicaLoop loop, Counters tally) {
         loop.stageMetrics().register(registry);
         gauge("commons_replica_backlog", "Inputs waiting for the replica", loop::backlog);
         progress(loop, "commons_epoch", "The roster's epoch", Progress::epoch);
@@ -80,7 +80,7 @@ record Metrics(PrometheusRegistry registry) {
                 .help("What the replica has done")
                 .labelNames("what")
                 .callback(report -> {
-                    for (Tally.Mark mark : Tally.Mark.values()) {
+                    for (Counters.Mark mark : Counters.Mark.values()) {
                         report.call((double) tally.count(mark), mark.name().toLowerCase(Locale.ROOT));
                     }
                 })

@@ -11,11 +11,6 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Effects;
-import coop.tidewater.node.core.edge.Settings;
-import coop.tidewater.node.core.edge.Start;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.Genesis;
@@ -24,6 +19,11 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.Start;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
         var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
-        var notary = new KeyNotary(keys);
+        var notary = new KeySigner(keys);
         var effects =
                 new RealEffects(mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
@@ -130,7 +130,7 @@ public final class Node implements AutoCloseable {
                 recovery.diskIsOriginal(),
                 seed);
         announce(genesis, start, keys);
-        var settings = Settings.standard(
+        var settings = ReplicaSettings.standard(
                         config.eventMillis(),
                         config.uplinkBytesPerSecond(),
                         config.sharesChecking(),
@@ -140,7 +140,7 @@ public final class Node implements AutoCloseable {
         var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         var metrics = new Metrics(registry);
         metrics.watchHealth(host, ledger, config.dataFolder());
-        metrics.watch(effects, replica.tally(), ledger);
+        metrics.watch(effects, replica.counters(), ledger);
         metrics.watch(spotChecker);
         mesh.start();
         loop.start(replica, mesh::flush);

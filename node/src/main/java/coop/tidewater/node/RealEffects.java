@@ -5,8 +5,6 @@ import static java.lang.System.Logger.Level.INFO;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.DivergenceException;
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.edge.Effects;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.block.Block;
@@ -16,6 +14,8 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -29,7 +29,7 @@ record RealEffects(
         LogWriter log,
         SignaturePool signatures,
         Applier applier,
-        KeyNotary notary,
+        KeySigner notary,
         ReplicaLoop loop,
         Threads threads)
         implements Effects {
@@ -74,7 +74,7 @@ record RealEffects(
     }
 
     @Override
-    public void screen(Message.Parcel parcel) {
+    public void screen(Message.ForwardBatch parcel) {
         signatures.screen(parcel.items(), wellSigned -> loop.post(replica -> replica.screened(parcel, wellSigned)));
     }
 

@@ -1,14 +1,14 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.GraphSnapshot;
+import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.mempool.IncomingAction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,8 +52,8 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
     }
 
     @Override
-    public CompletableFuture<Glimpse> glimpse() {
-        var glimpse = new CompletableFuture<Glimpse>();
+    public CompletableFuture<GraphSnapshot> glimpse() {
+        var glimpse = new CompletableFuture<GraphSnapshot>();
         loop.post(replica -> glimpse.complete(replica.glimpse()));
         return glimpse;
     }

@@ -1,14 +1,14 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.StageTimer;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.StageTimer;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.wire.Message;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;

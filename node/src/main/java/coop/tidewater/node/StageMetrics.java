@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.edge.StageTimer.Stage;
+import coop.tidewater.replica.host.StageTimer.Stage;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;

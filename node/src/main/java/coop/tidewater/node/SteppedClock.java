@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.replica.host.Clock;
 
 /** The replica's view of a running clock: it moves between the replica's steps, and never within one. */
 final class SteppedClock implements Clock {

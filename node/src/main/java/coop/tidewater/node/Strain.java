@@ -1,7 +1,7 @@
 package coop.tidewater.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import coop.tidewater.node.core.Replica;
+import coop.tidewater.replica.Replica;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 

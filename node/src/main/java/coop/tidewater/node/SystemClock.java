@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.replica.host.Clock;
 import java.util.concurrent.TimeUnit;
 
 final class SystemClock implements Clock {

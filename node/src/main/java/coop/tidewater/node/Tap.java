@@ -1,12 +1,12 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Effects;
-import coop.tidewater.node.core.edge.Settings;
-import coop.tidewater.node.core.edge.Start;
-import coop.tidewater.node.core.message.Message;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.Start;
+import coop.tidewater.replica.wire.Message;
 import java.util.function.Consumer;
 
 /** Lets a program that embeds a node stand between its replica and the world. A node on its own has none. */
@@ -14,7 +14,8 @@ public interface Tap {
     Tap NONE = new Tap() {};
 
     /** @param post runs an input on the replica's thread */
-    record Parts(Start start, Settings settings, Clock clock, Effects effects, Consumer<Consumer<Replica>> post) {}
+    record Parts(
+            Start start, ReplicaSettings settings, Clock clock, Effects effects, Consumer<Consumer<Replica>> post) {}
 
     default Clock clock(Clock real) {
         return real;

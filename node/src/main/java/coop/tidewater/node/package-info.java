@@ -4,7 +4,7 @@
  * <pre>
  * The process       NodeProcess, Supervisor, Recovery, Warmup, Threads, Niceness; config/ is its files
  * Into the core     ReplicaLoop, ReplicaHost; net/ is the links to peers, and api/ those to clients
- * Out of the core   RealEffects, Applier, SignaturePool, KeyNotary, SystemClock; log/ is the event log
+ * Out of the core   RealEffects, Applier, SignaturePool, KeySigner, SystemClock; log/ is the event log
  * Watching          Metrics, ThreadTimes, Strain, Tap
  * </pre>
  */

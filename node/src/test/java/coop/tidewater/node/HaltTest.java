@@ -1,12 +1,12 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.core.edge.Effects;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.Effects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

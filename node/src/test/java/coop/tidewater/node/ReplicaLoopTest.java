@@ -2,7 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.replica.host.Clock;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 

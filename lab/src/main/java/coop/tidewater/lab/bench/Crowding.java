@@ -1,6 +1,6 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.replica.host.Pace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

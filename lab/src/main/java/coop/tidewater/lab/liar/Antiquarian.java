@@ -1,7 +1,7 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +24,6 @@ public final class Antiquarian extends Impostor {
             relic = parents.getFirst();
         }
         parents.add(relic);
-        extend(parents).ifPresent(showReplica.andThen(event -> insider.sendToAll(Sketch.bare(event))));
+        extend(parents).ifPresent(showReplica.andThen(event -> insider.sendToAll(CompactEvent.bare(event))));
     }
 }

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.liar;
 
 import coop.tidewater.node.config.NodeFolder;
-import coop.tidewater.node.core.edge.Clock;
+import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

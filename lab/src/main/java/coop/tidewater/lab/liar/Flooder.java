@@ -1,10 +1,5 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Limits;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -12,6 +7,11 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,12 +83,13 @@ public final class Flooder implements Middleman {
 
     private Message invent(Event newest) {
         return switch (kind) {
-            case ORPHANS -> Sketch.bare(orphan(newest));
+            case ORPHANS -> CompactEvent.bare(orphan(newest));
             case PULLS ->
                 new Message.Pull(
                         newest.epoch(),
-                        seen.stream().map(Event::ref).map(Want::exactly).toList());
-            case PARCELS -> new Message.Parcel(random.nextInt(1000), List.of(any(items), any(items), items.getLast()));
+                        seen.stream().map(Event::ref).map(EventRequest::exactly).toList());
+            case PARCELS ->
+                new Message.ForwardBatch(random.nextInt(1000), List.of(any(items), any(items), items.getLast()));
             case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE) : status(newest);
             case VOUCHES ->
                 Vouch.of(newest.epoch(), seen.stream().map(Event::ref).toList());
@@ -98,9 +99,9 @@ public final class Flooder implements Middleman {
 
     private Event orphan(Event newest) {
         int self = insider.roster().creatorOf(insider.self());
-        int indexes = Limits.maxIndex(insider.roster().size()) - Limits.FREE_EVENTS_PER_ROUND;
+        int indexes = EventLimits.maxIndex(insider.roster().size()) - EventLimits.FREE_EVENTS_PER_ROUND;
         long round = newest.round() + orphansMade / indexes % 90;
-        var slot = new Slot(self, round, Limits.FREE_EVENTS_PER_ROUND + 1 + (int) (orphansMade++ % indexes));
+        var slot = new Slot(self, round, EventLimits.FREE_EVENTS_PER_ROUND + 1 + (int) (orphansMade++ % indexes));
         var parents = new ArrayList<>(List.of(new EventRef(slot.packed() - 1, Hash.ZERO)));
         IntStream.range(0, insider.roster().size())
                 .filter(creator -> creator != self)
@@ -129,11 +130,11 @@ public final class Flooder implements Middleman {
                 : insider.sign(victim.slot(), victim.parents(), victim.timeMillis() + 1, victim.payload());
         var proof = new ForkProof(victim.signedHeader(), (random.nextBoolean() ? forged : any(seen)).signedHeader());
         return switch (random.nextInt(5)) {
-            case 0 -> Sketch.whole(forged);
-            case 1 -> new Message.Warning(proof);
-            case 2 -> new Message.Parcel(0, List.of(proof.toItem()));
-            case 3 -> new Message.Warning(ownForkBlamedOn(victim));
-            default -> new Message.Parcel(0, List.of(any(items), Forger.withBadSignature(any(items))));
+            case 0 -> CompactEvent.whole(forged);
+            case 1 -> new Message.ForkAlert(proof);
+            case 2 -> new Message.ForwardBatch(0, List.of(proof.toItem()));
+            case 3 -> new Message.ForkAlert(ownForkBlamedOn(victim));
+            default -> new Message.ForwardBatch(0, List.of(any(items), Forger.withBadSignature(any(items))));
         };
     }
 

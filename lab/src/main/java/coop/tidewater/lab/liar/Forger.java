@@ -1,8 +1,5 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
@@ -10,6 +7,9 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.List;
@@ -55,8 +55,8 @@ final class Forger implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
         boolean isHistory = switch (message) {
-            case Sketch sketch -> !insider.isOwn(sketch.ref());
-            case Vouch _, Message.Share _, Message.Parcel _, Message.Declined _, Message.Warning _ -> false;
+            case CompactEvent sketch -> !insider.isOwn(sketch.ref());
+            case Vouch _, Message.Share _, Message.ForwardBatch _, Message.Declined _, Message.ForkAlert _ -> false;
             case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> false;
             default -> true;
         };

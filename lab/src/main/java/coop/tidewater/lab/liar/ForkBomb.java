@@ -1,8 +1,8 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class ForkBomb {
     /** Keeps the forks that a bomber of the cell sends. */
     private void overhear(int peer, Message message) {
         if (cell.contains(peer)
-                && message instanceof Sketch sketch
+                && message instanceof CompactEvent sketch
                 && sketch.ref().creator() == insider.roster().creatorOf(peer)) {
             Event event = sketch.wholeEvent();
             if (event != null && !stash.holds(event.ref())) {
@@ -90,7 +90,7 @@ final class ForkBomb {
 
         @Override
         void beat(Consumer<Event> showReplica) {
-            extend(bomb.withForks(writer.tips())).ifPresent(event -> insider.sendToAll(Sketch.bare(event)));
+            extend(bomb.withForks(writer.tips())).ifPresent(event -> insider.sendToAll(CompactEvent.bare(event)));
         }
     }
 
@@ -135,7 +135,7 @@ final class ForkBomb {
                 branches[branch] = fork;
                 if (fork != null) {
                     stash.keep(fork);
-                    Sketch sketch = Sketch.whole(fork);
+                    CompactEvent sketch = CompactEvent.whole(fork);
                     if (bomb.cell.size() == 1) {
                         insider.sendToAll(sketch);
                     }

@@ -1,9 +1,9 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,8 +68,9 @@ final class Forker implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
         int branch = branchOfPeer.applyAsInt(peer);
-        Optional<Event> version = message instanceof Sketch sketch ? onBranch(sketch.ref(), branch) : Optional.empty();
-        links.pass(peer, version.<Message>map(Sketch::bare).orElse(message));
+        Optional<Event> version =
+                message instanceof CompactEvent sketch ? onBranch(sketch.ref(), branch) : Optional.empty();
+        links.pass(peer, version.<Message>map(CompactEvent::bare).orElse(message));
     }
 
     @Override

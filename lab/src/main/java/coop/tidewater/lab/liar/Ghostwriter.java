@@ -3,11 +3,11 @@ package coop.tidewater.lab.liar;
 import coop.tidewater.hashgraph.Admission;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.TicketVerifier;
-import coop.tidewater.node.core.message.Limits;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.EventLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +114,7 @@ final class Ghostwriter {
         int index = selfParent == null || selfParent.round() < round
                 ? 0
                 : selfParent.slot().index() + 1;
-        if (index > Limits.maxIndex(insider.roster().size())) {
+        if (index > EventLimits.maxIndex(insider.roster().size())) {
             return Optional.empty();
         }
         long timeMillis = Math.max(0, insider.clock().wallMillis()) + version;

@@ -1,9 +1,9 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,14 +33,14 @@ public final class Hoarder extends Impostor {
         if (++beats % beatsPerBatch == 0) {
             List<Seat> seats = insider.roster().seats();
             int peer = seats.get(insider.random().nextInt(seats.size())).id();
-            hoard.forEach(event -> insider.send(peer, Sketch.bare(event)));
+            hoard.forEach(event -> insider.send(peer, CompactEvent.bare(event)));
             hoard.clear();
         }
     }
 
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        if (!(message instanceof Sketch)) {
+        if (!(message instanceof CompactEvent)) {
             links.pass(peer, message);
         }
     }

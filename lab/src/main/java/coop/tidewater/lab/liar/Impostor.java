@@ -1,8 +1,8 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Optional;
@@ -54,8 +54,8 @@ abstract class Impostor implements Middleman {
         replica.pass(peer, stash.answer(peer, message));
         if (newest != null && newest.epoch() == insider.roster().epoch() && writer.isDue()) {
             Event before = newest;
-            replica.pass(peer, Sketch.whole(before));
-            beat(event -> replica.pass(peer, Sketch.whole(event)));
+            replica.pass(peer, CompactEvent.whole(before));
+            beat(event -> replica.pass(peer, CompactEvent.whole(event)));
         }
     }
 }

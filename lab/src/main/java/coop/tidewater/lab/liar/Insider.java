@@ -1,9 +1,6 @@
 package coop.tidewater.lab.liar;
 
 import coop.tidewater.hashgraph.Rules;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Settings;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
@@ -12,6 +9,9 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -24,7 +24,7 @@ public interface Insider {
 
     Roster roster();
 
-    Settings settings();
+    ReplicaSettings settings();
 
     Clock clock();
 

@@ -6,15 +6,6 @@ import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Effects;
-import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Settings;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -23,6 +14,15 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.GraphSnapshot;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.mempool.IncomingAction;
+import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -174,7 +174,7 @@ public final class LyingNode implements Tap, Insider {
             }
 
             @Override
-            public CompletableFuture<Glimpse> glimpse() {
+            public CompletableFuture<GraphSnapshot> glimpse() {
                 return real.glimpse();
             }
 
@@ -205,7 +205,7 @@ public final class LyingNode implements Tap, Insider {
     }
 
     @Override
-    public Settings settings() {
+    public ReplicaSettings settings() {
         return parts().settings();
     }
 
@@ -231,6 +231,6 @@ public final class LyingNode implements Tap, Insider {
 
     @Override
     public void smuggle(List<Item> items) {
-        parts().post().accept(replica -> replica.screened(new Message.Parcel(0, List.of(), true), items));
+        parts().post().accept(replica -> replica.screened(new Message.ForwardBatch(0, List.of(), true), items));
     }
 }

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.liar;
 
 import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 
 /**

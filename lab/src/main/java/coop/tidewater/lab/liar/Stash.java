@@ -1,10 +1,10 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,15 +40,15 @@ final class Stash {
         if (!(message instanceof Message.Pull pull)) {
             return message;
         }
-        var left = new ArrayList<Want>();
-        for (Want want : pull.wants()) {
+        var left = new ArrayList<EventRequest>();
+        for (EventRequest want : pull.wants()) {
             Event event = want.isExact()
                     ? events.get(new EventRef(want.packedSlot(), want.hash()))
                     : bySlot.get(want.packedSlot());
             if (event == null) {
                 left.add(want);
             } else {
-                insider.send(peer, Sketch.whole(event));
+                insider.send(peer, CompactEvent.whole(event));
             }
         }
         return new Message.Pull(pull.epoch(), left);

@@ -1,10 +1,10 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.TreeMap;
@@ -58,7 +58,7 @@ public final class Tricks {
         return new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (!(message instanceof Message.Parcel parcel)) {
+                if (!(message instanceof Message.ForwardBatch parcel)) {
                     replica.pass(peer, message);
                 } else if (insider.random().nextBoolean()) {
                     insider.smuggle(parcel.items().stream().limit(1).toList());
@@ -82,7 +82,7 @@ public final class Tricks {
         return new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (peer == confidant || !(message instanceof Sketch || message instanceof Message.Share)) {
+                if (peer == confidant || !(message instanceof CompactEvent || message instanceof Message.Share)) {
                     lie.outgoing(peer, message, links);
                 }
             }

@@ -1,10 +1,10 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class VoteSplitter implements Middleman {
     /** It must give in at last, or it would be a partition. */
     private static final int MAX_DELAY_MILLIS = 400;
 
-    private record Held(int peer, Sketch sketch, long sinceMillis) {}
+    private record Held(int peer, CompactEvent sketch, long sinceMillis) {}
 
     private final Insider insider;
     private final List<Held> held = new ArrayList<>();
@@ -40,7 +40,7 @@ public final class VoteSplitter implements Middleman {
 
     @Override
     public void incoming(int peer, Message message, Channel replica) {
-        if (message instanceof Sketch sketch && isKeptBack(sketch.ref())) {
+        if (message instanceof CompactEvent sketch && isKeptBack(sketch.ref())) {
             held.add(new Held(peer, sketch, insider.clock().nowMillis()));
         } else {
             replica.pass(peer, message);

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +24,7 @@ final class Withholder implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
         boolean passes = switch (message) {
-            case Sketch sketch -> insider.isOwn(sketch.ref()) && favoured.contains(peer);
+            case CompactEvent sketch -> insider.isOwn(sketch.ref()) && favoured.contains(peer);
             // These keep it up to date, and make it look worth asking.
             case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> true;
             default -> false;
@@ -36,7 +36,7 @@ final class Withholder implements Middleman {
 
     @Override
     public void incoming(int peer, Message message, Channel replica) {
-        if (!(message instanceof Message.Parcel)) {
+        if (!(message instanceof Message.ForwardBatch)) {
             replica.pass(peer, message);
         }
     }

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.liar;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +14,7 @@ public final class WitnessTimer implements Middleman {
     /** The round may be unable to end without it. */
     private static final int MAX_DELAY_MILLIS = 400;
 
-    private record Held(int peer, Sketch sketch, long sinceMillis) {}
+    private record Held(int peer, CompactEvent sketch, long sinceMillis) {}
 
     private final Insider insider;
     private final List<Held> held = new ArrayList<>();
@@ -39,7 +39,7 @@ public final class WitnessTimer implements Middleman {
 
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        if (message instanceof Sketch sketch && insider.isOwn(sketch.ref())) {
+        if (message instanceof CompactEvent sketch && insider.isOwn(sketch.ref())) {
             held.add(new Held(peer, sketch, insider.clock().nowMillis()));
         } else {
             links.pass(peer, message);

@@ -1,11 +1,11 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class PlayedGossip {
     private final PlayedGraph graph;
     private final Ledger ledger;
     private final SplittableRandom random;
-    private final Map<Long, Message.Parcel> offered = new HashMap<>();
+    private final Map<Long, Message.ForwardBatch> offered = new HashMap<>();
     private final AtomicLong blocksServed = new AtomicLong();
     private long parcelNumber;
 
@@ -43,7 +43,7 @@ final class PlayedGossip {
         for (int from = 0; from < actions.size(); from += PARCEL_ITEMS) {
             List<Item> items = actions.subList(from, Math.min(actions.size(), from + PARCEL_ITEMS));
             if (random.nextInt(nodes.size() + 1) == 0) {
-                var parcel = new Message.Parcel(++parcelNumber, List.copyOf(items));
+                var parcel = new Message.ForwardBatch(++parcelNumber, List.copyOf(items));
                 offered.put(parcel.number(), parcel);
                 offered.remove(parcel.number() - REMEMBERED_PARCELS);
                 anyNode().send(parcel);
@@ -57,10 +57,10 @@ final class PlayedGossip {
 
     void receive(PlayedNode node, Message message) {
         switch (message) {
-            case Sketch sketch -> graph.receive(node, sketch);
-            case Message.Parcel parcel -> parcel.items().forEach(node::carry);
+            case CompactEvent sketch -> graph.receive(node, sketch);
+            case Message.ForwardBatch parcel -> parcel.items().forEach(node::carry);
             case Message.Declined(long number) -> {
-                Message.Parcel parcel = offered.remove(number);
+                Message.ForwardBatch parcel = offered.remove(number);
                 if (parcel != null) {
                     parcel.items().forEach(node::carry);
                 }

@@ -5,16 +5,16 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.wan.Sites;
-import coop.tidewater.node.core.message.Limits;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +72,8 @@ final class PlayedGraph {
                 .filter(own -> own.round() == round)
                 .map(own -> own.index() + 1)
                 .orElse(0);
-        Payload payload = node.unload(index < Limits.FREE_EVENTS_PER_ROUND ? Limits.maxPayloadBytes(roster.size()) : 0);
+        Payload payload =
+                node.unload(index < EventLimits.FREE_EVENTS_PER_ROUND ? EventLimits.maxPayloadBytes(roster.size()) : 0);
         Event event = Event.create(
                 network,
                 roster.epoch(),
@@ -82,9 +83,9 @@ final class PlayedGraph {
                 payload,
                 hash -> node.keys.nodeKey().sign(hash.bytes()));
         if (checked.isEmpty()) {
-            node.send(Sketch.bare(event));
+            node.send(CompactEvent.bare(event));
         } else {
-            node.send(Sketch.bare(event), Vouch.of(roster.epoch(), checked));
+            node.send(CompactEvent.bare(event), Vouch.of(roster.epoch(), checked));
         }
         add(event, nowMillis);
     }
@@ -112,17 +113,17 @@ final class PlayedGraph {
     }
 
     /** Every played node is sent each of the real node's events, and the first to get it enters it for all. */
-    void receive(PlayedNode node, Sketch sketch) {
+    void receive(PlayedNode node, CompactEvent sketch) {
         if (sketch.ref().round() >= graph.floor() && graph.find(sketch.ref()) == null) {
             sketch.completedFrom(graph)
                     .ifPresent(event -> add(event, nowMillis() - journeyMillis(PlayedNodes.REAL_NODE, node.id)));
         }
     }
 
-    void serve(PlayedNode node, Want want) {
+    void serve(PlayedNode node, EventRequest want) {
         Event event = Slot.creatorOf(want.packedSlot()) < roster.size() ? graph.first(want.packedSlot()) : null;
-        if (event != null && want.kind() != Want.Kind.OTHER_THAN) {
-            node.send(want.isExact() ? Sketch.whole(event) : Sketch.bare(event));
+        if (event != null && want.kind() != EventRequest.Kind.OTHER_THAN) {
+            node.send(want.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
         }
     }
 

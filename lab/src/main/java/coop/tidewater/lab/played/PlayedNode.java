@@ -1,10 +1,10 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

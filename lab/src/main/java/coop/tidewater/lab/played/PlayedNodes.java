@@ -6,18 +6,18 @@ import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.edge.Pace;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.IncomingAction;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -173,7 +173,7 @@ public final class PlayedNodes implements AutoCloseable {
         /** Of the 299 copies of each event one is enough, and they have no need of the real node's shares and vouches. */
         private boolean isNews(Message message) {
             return switch (message) {
-                case Sketch sketch -> sketch.ref().packedSlot() > newestRealSlot;
+                case CompactEvent sketch -> sketch.ref().packedSlot() > newestRealSlot;
                 case Message.Share _, Vouch _ -> false;
                 default -> true;
             };

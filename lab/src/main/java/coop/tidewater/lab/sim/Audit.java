@@ -56,7 +56,7 @@ final class Audit {
                     continue;
                 }
                 var use = new Use(action.id(), block.header().height());
-                if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
+                if (uses.put(SignerNumber.of(action), use) != null || !CheapSigner.verifies(action)) {
                     referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
                 }
             }
@@ -79,7 +79,7 @@ final class Audit {
     /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */
     private static List<Long> proofsIn(Block block) {
         return block.forgedEvents().stream()
-                .map(event -> CheapNotary.tagOf(event.signature()))
+                .map(event -> CheapSigner.tagOf(event.signature()))
                 .toList();
     }
 

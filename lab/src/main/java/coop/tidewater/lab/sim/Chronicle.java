@@ -2,8 +2,8 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class Chronicle {
             return new Meters(
                     world.highestRound(),
                     world.machines().stream()
-                            .mapToLong(machine -> machine.counts().of(Tally.Mark.EVENTS_CREATED))
+                            .mapToLong(machine -> machine.counts().of(Counters.Mark.EVENTS_CREATED))
                             .sum(),
                     world.crowds().stream().mapToLong(Crowd::actionBytes).sum(),
                     world.machines().stream().map(Machine::busyMicros).toList(),

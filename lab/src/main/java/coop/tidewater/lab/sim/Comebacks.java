@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.replica.host.Progress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;

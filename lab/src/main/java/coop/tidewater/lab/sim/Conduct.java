@@ -1,13 +1,13 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Conduct {
 
     private final Map<Long, Long> shareNeeds = new HashMap<>();
 
-    private @Nullable Sketch newestPublished;
+    private @Nullable CompactEvent newestPublished;
     private long heldEpoch;
     private long eventsLogged;
     private long eventsSynced;
@@ -94,7 +94,7 @@ final class Conduct {
         if (isExcused) {
             return;
         }
-        if (message instanceof Sketch sketch && sketch.ref().creator() == roster.creatorOf(node)) {
+        if (message instanceof CompactEvent sketch && sketch.ref().creator() == roster.creatorOf(node)) {
             publishes(sketch.epoch(), sketch.ref());
             continuesItsChain(sketch);
         } else if (message instanceof Message.Share share
@@ -115,8 +115,8 @@ final class Conduct {
     }
 
     /** Only through its self-parent does an event repeat what its creator endorsed in its round and the one before. */
-    private void continuesItsChain(Sketch sketch) {
-        Sketch before = newestPublished;
+    private void continuesItsChain(CompactEvent sketch) {
+        CompactEvent before = newestPublished;
         EventRef event = sketch.ref();
         if (before != null && sketch.epoch() == before.epoch()) {
             if (event.packedSlot() <= before.ref().packedSlot()) {

@@ -2,8 +2,8 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.Message;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.replica.host.Counters;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
@@ -14,8 +14,8 @@ final class Counts {
         byName.merge(name, count, Long::sum);
     }
 
-    void add(Tally tally) {
-        for (Tally.Mark mark : Tally.Mark.values()) {
+    void add(Counters tally) {
+        for (Counters.Mark mark : Counters.Mark.values()) {
             add(nameOf(mark), tally.count(mark));
         }
     }
@@ -28,7 +28,7 @@ final class Counts {
         return byName.getOrDefault(name, 0L);
     }
 
-    long of(Tally.Mark mark) {
+    long of(Counters.Mark mark) {
         return of(nameOf(mark));
     }
 
@@ -36,7 +36,7 @@ final class Counts {
         return Collections.unmodifiableMap(byName);
     }
 
-    private static String nameOf(Tally.Mark mark) {
+    private static String nameOf(Counters.Mark mark) {
         return mark.name().toLowerCase(Locale.ROOT);
     }
 }

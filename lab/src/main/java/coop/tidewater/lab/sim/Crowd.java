@@ -130,7 +130,7 @@ final class Crowd {
     }
 
     private Action sign(int signer, long number, Operation operation) {
-        return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
+        return CheapSigner.sign(world.genesis().hash(), signer, number, operation);
     }
 
     /** Erasing is the one way to change an old post, which a node that is back from a snapshot may not hold yet. */

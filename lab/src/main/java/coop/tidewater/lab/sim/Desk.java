@@ -8,15 +8,15 @@ import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.lab.workload.Population;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.edge.StageTimer;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.StageTimer;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.mempool.IncomingAction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,7 +102,7 @@ final class Desk {
             return;
         }
         replicaThread.charge(Costs.SUBMISSION);
-        if (CheapNotary.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
+        if (CheapSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
             stages.taken(incoming.item());
             waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
         } else {

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.edge.StageTimer.Stage;
+import coop.tidewater.replica.host.StageTimer.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.Arrays;
 import java.util.List;

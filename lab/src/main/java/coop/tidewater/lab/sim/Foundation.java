@@ -11,12 +11,12 @@ import coop.tidewater.lab.sim.store.Upkeep;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
-import coop.tidewater.node.core.edge.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.replica.host.ReplayLimit;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -52,7 +52,7 @@ record Foundation(
         var roster = new Roster(
                 0,
                 IntStream.range(0, plan.membership().founders())
-                        .mapToObj(CheapNotary::seatOf)
+                        .mapToObj(CheapSigner::seatOf)
                         .toList());
         Genesis.Discipline discipline = plan.membership().discipline();
         return plan.isRealistic()
@@ -67,7 +67,7 @@ record Foundation(
     private static Foundation standIn(Roster roster, Genesis.Discipline discipline) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, discipline, Hash.ZERO);
         var court = new StandInCourt(discipline);
-        var history = new StandInHistory(genesis, court, CheapNotary.checker(genesis.hash()));
+        var history = new StandInHistory(genesis, court, CheapSigner.checker(genesis.hash()));
         return new Foundation(
                 genesis,
                 ReplayLimit.STANDARD,
@@ -81,11 +81,11 @@ record Foundation(
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             for (int person = 0; person < population.people(); person++) {
-                founding.addAccount(Account.member(CheapNotary.keyOf(person), population.coopOf(person), CREDITS_EACH));
+                founding.addAccount(Account.member(CheapSigner.keyOf(person), population.coopOf(person), CREDITS_EACH));
             }
             for (int hostile = 0; hostile < HOSTILE_MEMBERS; hostile++) {
                 founding.addAccount(
-                        Account.member(CheapNotary.keyOf(population.people() + hostile), population.coopOf(0), 0));
+                        Account.member(CheapSigner.keyOf(population.people() + hostile), population.coopOf(0), 0));
             }
             for (int space = 0; space < population.workload().spaces(); space++) {
                 founding.addSpace("space " + space, true);
@@ -101,9 +101,9 @@ record Foundation(
             return new Foundation(
                     genesis,
                     upkeep.replayLimit(),
-                    random -> new RealBooks(genesis, store.copy(), upkeep, CheapNotary.checker(genesis.hash()), random),
+                    random -> new RealBooks(genesis, store.copy(), upkeep, CheapSigner.checker(genesis.hash()), random),
                     random -> new RealBooks(
-                            genesis, new MemoryStore(), upkeep, CheapNotary.checker(genesis.hash()), random),
+                            genesis, new MemoryStore(), upkeep, CheapSigner.checker(genesis.hash()), random),
                     random -> new RealLogbook(genesis.hash(), random),
                     Optional.empty());
         }

@@ -1,10 +1,10 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +41,7 @@ final class Hearsay {
         if (message instanceof Message.Status status && status.epoch() == roster.epoch()) {
             firstAnswerMillis.putIfAbsent(creator(roster, peer), nowMillis);
             Arrays.stream(status.tips()).forEach(tip -> heardOf(tip, roster));
-        } else if (message instanceof Sketch sketch && sketch.epoch() == roster.epoch()) {
+        } else if (message instanceof CompactEvent sketch && sketch.epoch() == roster.epoch()) {
             heardOf(sketch.ref().packedSlot(), roster);
             IntStream.range(0, sketch.parentCount()).forEach(parent -> heardOf(sketch.parentSlot(parent), roster));
         }

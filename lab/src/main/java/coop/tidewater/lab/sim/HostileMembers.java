@@ -69,6 +69,6 @@ record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSe
                         : new Operation.Join(0);
             default -> new Operation.Transfer(random.nextInt(people), 1);
         };
-        return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
+        return CheapSigner.sign(world.genesis().hash(), signer, number, operation);
     }
 }

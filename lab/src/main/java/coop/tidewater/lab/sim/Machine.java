@@ -6,14 +6,14 @@ import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.StageTimer;
-import coop.tidewater.node.core.edge.Tally;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.StageTimer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ final class Machine implements Clock {
     Machine(World world, int id, Agenda agenda, SplittableRandom random, Logbook logbook, Books books) {
         this(
                 world,
-                CheapNotary.seatOf(id),
+                CheapSigner.seatOf(id),
                 agenda,
                 random,
                 world.network().plug(agenda, random.split()),
@@ -109,7 +109,7 @@ final class Machine implements Clock {
         if (process != null) {
             port.shut(!losesPower);
             process.kill();
-            pastCounts.add(process.replica().tally());
+            pastCounts.add(process.replica().counters());
             pastBusyMicros += process.busyMicros();
             process = null;
         }
@@ -201,7 +201,7 @@ final class Machine implements Clock {
             return false;
         }
         Roster roster = process.roster();
-        boolean isUnaware = process.replica().tally().count(Tally.Mark.STARTS_FROM_DISK) > 0
+        boolean isUnaware = process.replica().counters().count(Counters.Mark.STARTS_FROM_DISK) > 0
                 && told.givesNoCauseForDoubt(roster, nowMillis())
                 && world.machines().stream()
                         .filter(peer -> peer.isAwake() && told.hasAnswered(peer.id, roster))
@@ -282,7 +282,7 @@ final class Machine implements Clock {
         var counts = new Counts();
         counts.add(pastCounts);
         if (process != null) {
-            counts.add(process.replica().tally());
+            counts.add(process.replica().counters());
         }
         return counts;
     }

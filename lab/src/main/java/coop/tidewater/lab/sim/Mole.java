@@ -1,13 +1,13 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Insider;
-import coop.tidewater.node.core.edge.Clock;
-import coop.tidewater.node.core.edge.Settings;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -29,7 +29,7 @@ record Mole(World world, Machine machine) implements Insider {
     }
 
     @Override
-    public Settings settings() {
+    public ReplicaSettings settings() {
         return world.settings();
     }
 
@@ -45,7 +45,7 @@ record Mole(World world, Machine machine) implements Insider {
 
     @Override
     public Signature sign(Hash event) {
-        return new CheapNotary(machine.seat()).signEvent(event);
+        return new CheapSigner(machine.seat()).signEvent(event);
     }
 
     @Override

@@ -9,13 +9,6 @@ import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.Replica;
-import coop.tidewater.node.core.Restorer;
-import coop.tidewater.node.core.edge.Effects;
-import coop.tidewater.node.core.edge.StageTimer;
-import coop.tidewater.node.core.edge.Start;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -25,6 +18,13 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.Restorer;
+import coop.tidewater.replica.host.StageTimer;
+import coop.tidewater.replica.host.Start;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,7 +54,7 @@ final class NodeProcess implements Effects, Port.Listener {
     private final Costs costs;
     private final Books books;
     private final Scribe scribe;
-    private final WatchedNotary notary;
+    private final WatchedSigner notary;
     private final Replica replica;
     private final Restorer restorer;
     private final Desk desk;
@@ -72,7 +72,7 @@ final class NodeProcess implements Effects, Port.Listener {
         this.machine = machine;
         this.costs = world.plan().costs();
         this.books = machine.books();
-        this.notary = new WatchedNotary(new CheapNotary(machine.seat()));
+        this.notary = new WatchedSigner(new CheapSigner(machine.seat()));
         Books.Head head = books.open();
         roster = head.nextRoster();
         processor = new Processor(
@@ -126,7 +126,7 @@ final class NodeProcess implements Effects, Port.Listener {
     }
 
     void smuggle(List<Item> items) {
-        post(replica -> replica.screened(new Message.Parcel(0, List.of(), true), items));
+        post(replica -> replica.screened(new Message.ForwardBatch(0, List.of(), true), items));
     }
 
     void kill() {
@@ -186,7 +186,7 @@ final class NodeProcess implements Effects, Port.Listener {
     @Override
     public void received(int peer, Message message) {
         fromLinks(
-                Costs.MESSAGE + (message instanceof Sketch ? Costs.EVENT_SIGNATURE : 0),
+                Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0),
                 () -> machine.courier().incoming(peer, message, toReplica));
     }
 
@@ -284,10 +284,10 @@ final class NodeProcess implements Effects, Port.Listener {
     }
 
     @Override
-    public void screen(Message.Parcel parcel) {
+    public void screen(Message.ForwardBatch parcel) {
         signatures.screen(parcel.items().size(), () -> {
             List<Item> wellSigned = parcel.items().stream()
-                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapNotary::verifies)
+                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapSigner::verifies)
                             instanceof CheckedItem.Signed)
                     .toList();
             post(replica -> replica.screened(parcel, wellSigned));

@@ -55,7 +55,7 @@ final class Operators {
     private void further(Membership.Motion motion, Books books) {
         Governance governance = books.governance();
         if (candidate == null) {
-            candidate = CheapNotary.newKeysFor(motion.node(), ++keysMade);
+            candidate = CheapSigner.newKeysFor(motion.node(), ++keysMade);
         }
         Roster roster = governance.roster();
         boolean isSeated = roster.creatorOf(motion.node()) >= 0;
@@ -100,7 +100,7 @@ final class Operators {
     private void sign(Seat seat, Operation operation, Governance governance) {
         long account = governance.operatorAccount(seat.id()).orElseThrow();
         long number = actionsSigned.merge(account, 1L, Long::sum) - 1;
-        Action action = CheapNotary.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
+        Action action = CheapSigner.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
         errands.add(world.crowds().getFirst().sendFrom(seat.id(), action));
     }
 }

@@ -5,7 +5,7 @@ import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
-import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.replica.host.Pace;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;

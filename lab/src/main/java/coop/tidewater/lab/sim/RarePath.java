@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.replica.host.Counters.Mark;
 import java.util.List;
 
 /** What a sweep must be seen to have run. A pass says nothing of a path that no seed took. */

@@ -77,7 +77,7 @@ record Scenario(
         return scaled.withPhases(phases);
     }
 
-    Plan plan(long seed, Population population, Tuning tuning, Genesis.Discipline discipline) {
+    Plan plan(long seed, Population population, SimOptions tuning, Genesis.Discipline discipline) {
         int nodes = population.nodes();
         // The first node has the largest co-op, and the last the smallest.
         int watched = hotShare > 0 ? nodes - 1 : 0;

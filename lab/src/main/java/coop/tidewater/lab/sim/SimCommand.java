@@ -104,7 +104,7 @@ public final class SimCommand implements Callable<Integer> {
     private double timeFactor = 1;
 
     @Mixin
-    private Tuning tuning;
+    private SimOptions tuning;
 
     private final Path root = Path.of(System.getProperty("commons.root", "."));
     private final Summary summary = new Summary();

@@ -3,7 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
-import coop.tidewater.node.core.edge.Progress;
+import coop.tidewater.replica.host.Progress;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Optional;

@@ -3,8 +3,8 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Task;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
     }
 
     private boolean crossesSides(Message message, Mole sender) {
-        return !areApart && !(message instanceof Sketch sketch && sender.isOwn(sketch.ref()));
+        return !areApart && !(message instanceof CompactEvent sketch && sender.isOwn(sketch.ref()));
     }
 
     private final class Original implements Middleman {

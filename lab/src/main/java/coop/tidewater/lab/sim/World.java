@@ -5,8 +5,8 @@ import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.lab.workload.Draws;
-import coop.tidewater.node.core.edge.Settings;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.replica.host.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,7 +20,7 @@ final class World {
     private final Plan plan;
     private final Foundation foundation;
     private final Genesis genesis;
-    private final Settings settings;
+    private final ReplicaSettings settings;
     private final Network network;
     private final Referee referee;
     private final Verdicts verdicts;
@@ -36,7 +36,7 @@ final class World {
         foundation = Foundation.of(plan);
         genesis = foundation.genesis();
         verdicts = new Verdicts(genesis.hash());
-        settings = new Settings(
+        settings = new ReplicaSettings(
                 plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), foundation.replayLimit());
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         draws = plan.workload().phases().stream()
@@ -71,7 +71,7 @@ final class World {
         return genesis;
     }
 
-    Settings settings() {
+    ReplicaSettings settings() {
         return settings;
     }
 

@@ -2,12 +2,12 @@
  * The nodes' own code in simulated time; docs/SIMULATOR.md says what is modelled. Start at {@link Simulation}.
  *
  * <pre>
- * What to run    SimCommand, Plan, Scenario, Tuning, Membership, Trouble
+ * What to run    SimCommand, Plan, Scenario, SimOptions, Membership, Trouble
  *   from a seed  RandomPlan, RandomTroubles, RandomReturns, RandomLies, Dice
  * The world      World, Foundation, Crowd, Errand, Operators; net/ and time/
- * One node       Machine, NodeProcess, Desk, Scribe, Costs, CheapNotary, Verdicts; store/
+ * One node       Machine, NodeProcess, Desk, Scribe, Costs, CheapSigner, Verdicts; store/
  * Liars          Mole, Twins, FalseDonor
- * The checks     Referee, Stalls, Conduct, WatchedNotary, Audit
+ * The checks     Referee, Stalls, Conduct, WatchedSigner, Audit
  * The report     Chronicle, Comebacks, RarePath, Result, Summary, Details, Waits, Spread, Counts, Json
  * </pre>
  */

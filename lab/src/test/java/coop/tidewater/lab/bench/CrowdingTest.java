@@ -3,7 +3,7 @@ package coop.tidewater.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.config.NodeFolder;
-import coop.tidewater.node.core.edge.Pace;
+import coop.tidewater.replica.host.Pace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

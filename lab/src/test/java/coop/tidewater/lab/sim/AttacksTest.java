@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.node.core.edge.Tally;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.BlsSignature;
@@ -17,6 +14,9 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +40,8 @@ class AttacksTest {
                 .run(9);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.EVENTS_SERVED))
-                .isGreaterThan(2 * result.counts().of(Tally.Mark.EVENTS_PULLED));
+        assertThat(result.counts().of(Counters.Mark.EVENTS_SERVED))
+                .isGreaterThan(2 * result.counts().of(Counters.Mark.EVENTS_PULLED));
     }
 
     /** Both signatures are valid and the hash is the same, so it is no fork, and each node keeps the one it saw first. */
@@ -67,13 +67,13 @@ class AttacksTest {
 
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                Event event = message instanceof Sketch sketch && peer == 1 ? own.get(sketch.ref()) : null;
-                links.pass(peer, event == null ? message : Sketch.bare(signedAgain(event)));
+                Event event = message instanceof CompactEvent sketch && peer == 1 ? own.get(sketch.ref()) : null;
+                links.pass(peer, event == null ? message : CompactEvent.bare(signedAgain(event)));
             }
         };
     }
 
-    /** A {@link CheapNotary} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
+    /** A {@link CheapSigner} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
     private static Event signedAgain(Event event) {
         byte[] signature = event.signature().bytes().clone();
         signature[Signature.BYTES - 1] ^= 1;
@@ -90,7 +90,7 @@ class AttacksTest {
                 .run(6);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.BLOCKS_REJECTED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.BLOCKS_REJECTED)).isPositive();
     }
 
     private static Middleman spoilsEvidence() {
@@ -204,8 +204,8 @@ class AttacksTest {
                 .run(50, seconds::add);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.EPOCHS_ENTERED)).isPositive();
-        assertThat(result.counts().of(Tally.Mark.SNAPSHOTS_RESTORED)).isGreaterThanOrEqualTo(2);
+        assertThat(result.counts().of(Counters.Mark.EPOCHS_ENTERED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.SNAPSHOTS_RESTORED)).isGreaterThanOrEqualTo(2);
         assertThat(seconds.get(48).receipts()).isGreaterThan(seconds.get(44).receipts());
     }
 
@@ -229,7 +229,7 @@ class AttacksTest {
                 .run(20);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.SHARES_SPOILED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.SHARES_SPOILED)).isPositive();
         assertThat(heights.get(19L)).isGreaterThan(heights.get(8L));
     }
 

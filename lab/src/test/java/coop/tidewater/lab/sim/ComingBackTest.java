@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.node.core.edge.Progress;
-import coop.tidewater.node.core.edge.Tally;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,7 +32,7 @@ class ComingBackTest {
 
     private final Script script = new Script(7);
     /** The returner's events, as node 0 gets them. */
-    private final Map<EventRef, Sketch> heard = new LinkedHashMap<>();
+    private final Map<EventRef, CompactEvent> heard = new LinkedHashMap<>();
 
     private int eventsSentBack;
 
@@ -90,7 +90,7 @@ class ComingBackTest {
                 .extracting(slice -> slice.height() + " " + Hash.of(slice.bytes()))
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
-        assertThat(result.counts().of(Tally.Mark.BLOCKS_REJECTED)).isZero();
+        assertThat(result.counts().of(Counters.Mark.BLOCKS_REJECTED)).isZero();
     }
 
     /** The gate is tried hardest when the node was in the others' highest round, which depends on the moment. */
@@ -137,11 +137,11 @@ class ComingBackTest {
                 .during(end - 2, end - 1.9, new Trouble.Backup(ONLY_RETURNER))
                 .during(end - 0.3, end + 0.1, new Trouble.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
                 .during(end, end + 0.2, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.OLD_COPY));
-        var withheld = new ArrayList<Sketch>();
+        var withheld = new ArrayList<CompactEvent>();
         Result result = runWatchedBy(insider -> new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                Optional<Sketch> event = note(message);
+                Optional<CompactEvent> event = note(message);
                 double seconds = event.map(ComingBackTest::secondsOf).orElse(0.0);
                 if (seconds > end - 0.3 && seconds < end) {
                     withheld.add(event.orElseThrow());
@@ -157,7 +157,7 @@ class ComingBackTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(eventsSentBack).isPositive();
-        assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+        assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
     /** The one fork that no node can avoid. */
@@ -174,7 +174,7 @@ class ComingBackTest {
         Result result = restoreInAStandstill(3.5);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.FORKERS_FOUND)).isZero();
+        assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
     /** From second 4, node 3's events reach only node 1, which nobody hears. */
@@ -239,7 +239,7 @@ class ComingBackTest {
                 .run(26);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.SNAPSHOTS_REPLACED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.SNAPSHOTS_REPLACED)).isPositive();
     }
 
     private Result runWatchedBy(Function<Insider, Middleman> watcher) {
@@ -247,15 +247,15 @@ class ComingBackTest {
                 .run((int) (LIVES * LIFE_SECONDS));
     }
 
-    private Optional<Sketch> note(Message message) {
-        if (message instanceof Sketch sketch && sketch.ref().creator() == RETURNER) {
+    private Optional<CompactEvent> note(Message message) {
+        if (message instanceof CompactEvent sketch && sketch.ref().creator() == RETURNER) {
             heard.putIfAbsent(sketch.ref(), sketch);
             return Optional.of(sketch);
         }
         return Optional.empty();
     }
 
-    private static double secondsOf(Sketch event) {
+    private static double secondsOf(CompactEvent event) {
         return (event.signed().header().timeMillis() - Foundation.FOUNDED_MILLIS) / 1000.0;
     }
 

@@ -3,9 +3,9 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.edge.Tally;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ class ExecutionsTest {
         Result result = script.run(22);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of(Tally.Mark.STARTS_FROM_DISK)).isGreaterThan(4 * 4);
+        assertThat(result.counts().of(Counters.Mark.STARTS_FROM_DISK)).isGreaterThan(4 * 4);
         assertThat(result.counts().of("power_losses_with_unsynced_events")).isPositive();
         assertThat(result.counts().of("power_losses_with_unsynced_blocks")).isPositive();
     }
@@ -56,7 +56,7 @@ class ExecutionsTest {
         var withholder = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (peer != 1 || !(message instanceof Sketch)) {
+                if (peer != 1 || !(message instanceof CompactEvent)) {
                     links.pass(peer, message);
                 }
             }
@@ -67,9 +67,9 @@ class ExecutionsTest {
 
         assertThat(result.violations()).isEmpty();
         // The first few are pulled, and the rest relayed. Both count as served.
-        assertThat(result.counts().of(Tally.Mark.EVENTS_PULLED)).isPositive();
-        assertThat(result.counts().of(Tally.Mark.RELAYS_ASKED)).isPositive();
-        assertThat(result.counts().of(Tally.Mark.EVENTS_SERVED)).isGreaterThan(100);
+        assertThat(result.counts().of(Counters.Mark.EVENTS_PULLED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.RELAYS_ASKED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.EVENTS_SERVED)).isGreaterThan(100);
         assertThat(result.waits().receipted()).isEqualTo(result.waits().offered());
     }
 }

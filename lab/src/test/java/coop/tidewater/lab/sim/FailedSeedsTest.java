@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.replica.host.Counters.Mark;
 import org.junit.jupiter.api.Test;
 
 /** Seeds that once failed. A seed's plan stays the same, though its run changes with the code. */

@@ -6,8 +6,8 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,7 +53,7 @@ class FalseClogTest {
         public void outgoing(int peer, Message message, Channel links) {
             boolean passes = switch (message) {
                 case Message.Echo _ -> false;
-                case Sketch sketch -> GANG.contains(peer) || (peer < GANG.getFirst() / 2 && isPush(sketch));
+                case CompactEvent sketch -> GANG.contains(peer) || (peer < GANG.getFirst() / 2 && isPush(sketch));
                 default -> true;
             };
             if (passes) {
@@ -61,7 +61,7 @@ class FalseClogTest {
             }
         }
 
-        private boolean isPush(Sketch sketch) {
+        private boolean isPush(CompactEvent sketch) {
             return liar.isOwn(sketch.ref()) && sketch.wholeEvent() == null;
         }
     }

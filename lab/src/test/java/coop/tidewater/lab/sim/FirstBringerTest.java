@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,7 +86,7 @@ class FirstBringerTest {
         @Override
         public void incoming(int peer, Message message, Channel replica) {
             if (peer == SLEEPER && message instanceof Message.Status && gagsReplica()) {
-                upperEvents.forEach(event -> liar.send(SLEEPER, Sketch.whole(event)));
+                upperEvents.forEach(event -> liar.send(SLEEPER, CompactEvent.whole(event)));
                 upperEvents.clear();
             }
             if (peer != SLEEPER || !(message instanceof Message.Pull)) {
@@ -126,7 +126,7 @@ class FirstBringerTest {
                 answers.remove().pull().wants().stream()
                         .map(want -> unsent.remove(want.packedSlot()))
                         .filter(Objects::nonNull)
-                        .forEach(event -> liar.send(SLEEPER, Sketch.whole(event)));
+                        .forEach(event -> liar.send(SLEEPER, CompactEvent.whole(event)));
             }
         }
     }

@@ -3,7 +3,6 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -114,7 +114,7 @@ class ForgedCertificatesTest {
                 real.next().epoch(),
                 IntStream.range(0, 4)
                         .mapToObj(
-                                seat -> CheapNotary.newKeysFor(seat, 100 + seat).seat())
+                                seat -> CheapSigner.newKeysFor(seat, 100 + seat).seat())
                         .toList());
         BlockHeader last = real.lastBlock().header();
         var header = new BlockHeader(

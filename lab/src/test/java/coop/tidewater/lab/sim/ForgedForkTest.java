@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +54,9 @@ class ForgedForkTest {
             public void outgoing(int peer, Message message, Channel links) {
                 boolean isSwapped = peer == VICTIM
                         && good != null
-                        && message instanceof Sketch sketch
+                        && message instanceof CompactEvent sketch
                         && sketch.ref().equals(good.ref());
-                links.pass(peer, isSwapped ? Sketch.whole(forged) : message);
+                links.pass(peer, isSwapped ? CompactEvent.whole(forged) : message);
             }
         };
     }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -104,7 +104,7 @@ class GhostParentTest {
                             List.of(new EventRef(new Slot(LIAR, floor - 1, 0), Hash.ZERO), event.ref()),
                             event.timeMillis(),
                             Payload.EMPTY);
-                    insider.sendToAll(Sketch.whole(haunted));
+                    insider.sendToAll(CompactEvent.whole(haunted));
                 }
             }
 

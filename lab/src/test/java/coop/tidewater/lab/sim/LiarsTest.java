@@ -11,11 +11,11 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.Tricks;
 import coop.tidewater.lab.liar.Twist;
 import coop.tidewater.lab.workload.Fault;
-import coop.tidewater.node.core.edge.Tally.Mark;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,17 +102,18 @@ class LiarsTest {
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, message);
                 if (peer != 5
-                        && message instanceof Sketch sketch
+                        && message instanceof CompactEvent sketch
                         && insider.isOwn(sketch.ref())
                         && sketch.ref().index() == 0) {
-                    links.pass(peer, Sketch.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                    links.pass(
+                            peer, CompactEvent.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
                 }
             }
         };
         var deaf = new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (!(message instanceof Message.Warning)) {
+                if (!(message instanceof Message.ForkAlert)) {
                     replica.pass(peer, message);
                 }
             }
@@ -143,10 +144,11 @@ class LiarsTest {
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, message);
                 if (insider.clock().nowMillis() > lastMillis.get() - 250
-                        && message instanceof Sketch sketch
+                        && message instanceof CompactEvent sketch
                         && sketch.epoch() == 0
                         && insider.isOwn(sketch.ref())) {
-                    links.pass(peer, Sketch.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                    links.pass(
+                            peer, CompactEvent.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
                 }
             }
         };

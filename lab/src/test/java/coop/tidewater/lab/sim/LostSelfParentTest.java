@@ -3,10 +3,10 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,7 @@ class LostSelfParentTest {
                     hasShownTheFloor = true;
                     othersWitnesses.stream()
                             .filter(event -> event.round() == signedRound + 1)
-                            .forEach(event -> replica.pass(event.creator(), Sketch.whole(event)));
+                            .forEach(event -> replica.pass(event.creator(), CompactEvent.whole(event)));
                 }
                 if (message instanceof Message.Blocks(List<Block> blocks)) {
                     replica.pass(
@@ -73,7 +73,7 @@ class LostSelfParentTest {
                             new Message.Blocks(blocks.stream()
                                     .filter(block -> block.header().round() <= lastRound)
                                     .toList()));
-                } else if (!(message instanceof Sketch || message instanceof Message.Offer)) {
+                } else if (!(message instanceof CompactEvent || message instanceof Message.Offer)) {
                     replica.pass(peer, message);
                 }
             }

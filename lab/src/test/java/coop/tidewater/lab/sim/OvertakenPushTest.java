@@ -3,9 +3,9 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.edge.Tally.Mark;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +35,7 @@ class OvertakenPushTest {
                     .forEach(machine -> machine.delayBy(new Middleman() {
                         @Override
                         public void incoming(int peer, Message message, Channel replica) {
-                            if (peer == VICTIM && message instanceof Sketch) {
+                            if (peer == VICTIM && message instanceof CompactEvent) {
                                 replica.pass(machine.id() == LIAR ? 0 : LIAR, message);
                             }
                             replica.pass(peer, message);

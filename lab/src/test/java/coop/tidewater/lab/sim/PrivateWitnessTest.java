@@ -3,10 +3,10 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +68,7 @@ class PrivateWitnessTest {
 
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (!isPrivate || (peer == 0 && message instanceof Sketch)) {
+                if (!isPrivate || (peer == 0 && message instanceof CompactEvent)) {
                     links.pass(peer, message);
                 }
             }

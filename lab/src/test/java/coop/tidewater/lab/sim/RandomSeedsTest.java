@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.node.core.edge.Tally;
+import coop.tidewater.replica.host.Counters;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
@@ -28,15 +28,15 @@ class RandomSeedsTest {
             counts.add(result.counts());
         }
         assertThat(List.of(
-                        Tally.Mark.COIN_FLIPS,
-                        Tally.Mark.EVENTS_STALE,
-                        Tally.Mark.EVENTS_PRUNED,
-                        Tally.Mark.EVENTS_PULLED,
-                        Tally.Mark.EVENTS_PULLED_WHOLE,
-                        Tally.Mark.ITEMS_HANDED_ON,
-                        Tally.Mark.ITEMS_SENT_AGAIN,
-                        Tally.Mark.BLOCKS_FETCHED,
-                        Tally.Mark.STARTS_AHEAD))
+                        Counters.Mark.COIN_FLIPS,
+                        Counters.Mark.EVENTS_STALE,
+                        Counters.Mark.EVENTS_PRUNED,
+                        Counters.Mark.EVENTS_PULLED,
+                        Counters.Mark.EVENTS_PULLED_WHOLE,
+                        Counters.Mark.ITEMS_HANDED_ON,
+                        Counters.Mark.ITEMS_SENT_AGAIN,
+                        Counters.Mark.BLOCKS_FETCHED,
+                        Counters.Mark.STARTS_AHEAD))
                 .allMatch(mark -> counts.of(mark) > 0);
         assertThat(counts.of("links_overflowed")).isPositive();
     }

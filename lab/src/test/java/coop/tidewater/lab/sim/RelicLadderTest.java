@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,7 +105,7 @@ class RelicLadderTest {
                         witness.header().timeMillis(),
                         Payload.EMPTY);
                 for (int peer = 0; peer < GANG.getFirst(); peer++) {
-                    liar.send(peer, peer == CONFIDANT ? Sketch.whole(rung) : Sketch.bare(rung));
+                    liar.send(peer, peer == CONFIDANT ? CompactEvent.whole(rung) : CompactEvent.bare(rung));
                 }
                 below = rung.ref();
             }
@@ -116,7 +116,7 @@ class RelicLadderTest {
         private record Rung(EventRef ref, long arrivedMillis) {}
 
         private final Map<Long, Rung> rungsBySlotBelow = new HashMap<>();
-        private final Set<Want> pulled = new HashSet<>();
+        private final Set<EventRequest> pulled = new HashSet<>();
         private final Machine observer;
 
         Observing(Machine observer) {
@@ -125,7 +125,7 @@ class RelicLadderTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            if (message instanceof Sketch sketch && isRung(sketch)) {
+            if (message instanceof CompactEvent sketch && isRung(sketch)) {
                 rungsBySlotBelow.putIfAbsent(sketch.parentSlot(1), new Rung(sketch.ref(), observer.nowMillis()));
             }
             replica.pass(peer, message);
@@ -145,11 +145,11 @@ class RelicLadderTest {
             if (above != null
                     && GANG.contains(event.creator())
                     && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
-                wasPulledAhead.add(pulled.contains(Want.exactly(above.ref())));
+                wasPulledAhead.add(pulled.contains(EventRequest.exactly(above.ref())));
             }
         }
 
-        private static boolean isRung(Sketch sketch) {
+        private static boolean isRung(CompactEvent sketch) {
             return sketch.parentCount() == 2 && GANG.contains(sketch.ref().creator());
         }
     }

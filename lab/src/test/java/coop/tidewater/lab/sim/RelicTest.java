@@ -6,11 +6,11 @@ import coop.tidewater.lab.liar.Antiquarian;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.wan.Sites;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +32,10 @@ class RelicTest {
     /** What the observer took into its graph in the lie's second half. */
     private final List<Event> admitted = new ArrayList<>();
 
-    private final Map<Want, Long> unpulledSinceMillis = new HashMap<>();
+    private final Map<EventRequest, Long> unpulledSinceMillis = new HashMap<>();
     private final List<Long> millisUntilPulled = new ArrayList<>();
 
-    private final Map<Want, Long> pulledMillis = new HashMap<>();
+    private final Map<EventRequest, Long> pulledMillis = new HashMap<>();
     private final Map<EventRef, Long> resentMillis = new HashMap<>();
     private final TreeMap<Long, Long> highestRoundByMillis = new TreeMap<>(Map.of(0L, 0L));
     private final List<Long> roundsLate = new ArrayList<>();
@@ -93,8 +93,8 @@ class RelicTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            if (peer == LIAR && message instanceof Sketch sketch) {
-                Want whole = Want.exactly(sketch.ref());
+            if (peer == LIAR && message instanceof CompactEvent sketch) {
+                EventRequest whole = EventRequest.exactly(sketch.ref());
                 if (sketch.wholeEvent() == null) {
                     unpulledSinceMillis.put(whole, observer.nowMillis());
                     long ageMillis =

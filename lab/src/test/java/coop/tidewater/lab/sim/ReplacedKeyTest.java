@@ -3,7 +3,7 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Tricks;
-import coop.tidewater.node.core.edge.Tally.Mark;
+import coop.tidewater.replica.host.Counters.Mark;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -51,12 +51,12 @@ class ReplacedKeyTest {
         public void begin(World world) {
             world.machines(REPLACED)
                     .forEach(machine -> machine.restartAs(
-                            CheapNotary.newKeysFor(machine.id(), 1).seat()));
+                            CheapSigner.newKeysFor(machine.id(), 1).seat()));
         }
 
         @Override
         public void end(World world) {
-            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapNotary.seatOf(machine.id())));
+            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapSigner.seatOf(machine.id())));
         }
     }
 

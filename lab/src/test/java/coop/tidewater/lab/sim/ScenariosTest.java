@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
-import coop.tidewater.node.core.edge.Tally.Mark;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.replica.host.Counters.Mark;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class ScenariosTest {
 
     private static Result run(Scenario scenario, Workload workload, int threads) {
         var population = new Population(workload, NODES);
-        return Simulation.run(scenario.plan(1, population, new Tuning(), Genesis.Discipline.STANDARD), threads);
+        return Simulation.run(scenario.plan(1, population, new SimOptions(), Genesis.Discipline.STANDARD), threads);
     }
 
     @Test

@@ -3,8 +3,8 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.node.core.edge.Tally.Mark;
-import coop.tidewater.node.core.message.Message;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -46,7 +46,7 @@ final class Council {
         records.setGovernance(change.apply(governance()));
     }
 
-    Outcome asOperator(Signer signer, Function<Integer, Outcome> act) {
+    Outcome asOperator(Actor signer, Function<Integer, Outcome> act) {
         return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
     }
 

@@ -49,7 +49,7 @@ public final class Rules {
         if (Standing.of(action, account, timeMillis) != Standing.OPEN) {
             return Optional.empty();
         }
-        var signer = new Signer(action.signer(), account.orElseThrow());
+        var signer = new Actor(action.signer(), account.orElseThrow());
         signer.account().used().add(action.number());
         accounts.set(signer.number(), signer.account());
         return Optional.of(perform(signer, action.operation()));
@@ -60,7 +60,7 @@ public final class Rules {
         return court.rule();
     }
 
-    private Outcome perform(Signer signer, Operation operation) {
+    private Outcome perform(Actor signer, Operation operation) {
         return switch (operation) {
             case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
             case Operation.Enrol(NewKey newKey) -> enrol(signer, newKey.key());
@@ -86,7 +86,7 @@ public final class Rules {
         };
     }
 
-    private Verdict transfer(Signer payer, long recipient, long amount) {
+    private Verdict transfer(Actor payer, long recipient, long amount) {
         if (accounts.get(recipient).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
@@ -99,7 +99,7 @@ public final class Rules {
         return Verdict.DONE;
     }
 
-    private Outcome enrol(Signer steward, PublicKey key) {
+    private Outcome enrol(Actor steward, PublicKey key) {
         if (!steward.account().steward()) {
             return Outcome.of(Verdict.NOT_A_STEWARD);
         }
@@ -114,7 +114,7 @@ public final class Rules {
         return Outcome.creating(accounts.add(Account.steward(key, coop, 0)));
     }
 
-    private Verdict rotateKey(Signer signer, PublicKey key) {
+    private Verdict rotateKey(Actor signer, PublicKey key) {
         if (records.governance().seatOperatedBy(signer.number()).isPresent()) {
             return Verdict.KEY_HELD_BY_ROSTER;
         }

@@ -24,7 +24,7 @@ final class SpaceRules {
         this.timeMillis = timeMillis;
     }
 
-    Outcome create(Signer founder, String name, boolean open) {
+    Outcome create(Actor founder, String name, boolean open) {
         if (isInTooManySpaces(founder)) {
             return Outcome.of(Verdict.TOO_MANY_SPACES);
         }
@@ -33,7 +33,7 @@ final class SpaceRules {
         return Outcome.creating(space);
     }
 
-    Verdict invite(Signer host, long space, long guest) {
+    Verdict invite(Actor host, long space, long guest) {
         Optional<Account> account = accounts.get(guest);
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -53,7 +53,7 @@ final class SpaceRules {
         return changeRole(guest, space, Optional.of(Role.INVITED));
     }
 
-    Verdict join(Signer member, long space) {
+    Verdict join(Actor member, long space) {
         Optional<Space> found = spaces.get(space);
         if (found.isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -70,7 +70,7 @@ final class SpaceRules {
         return changeRole(member.number(), space, Optional.of(Role.MEMBER));
     }
 
-    Verdict leave(Signer member, long space) {
+    Verdict leave(Actor member, long space) {
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
         }
@@ -80,7 +80,7 @@ final class SpaceRules {
         return changeRole(member.number(), space, Optional.empty());
     }
 
-    Verdict setRole(Signer admin, long space, long member, Role role) {
+    Verdict setRole(Actor admin, long space, long member, Role role) {
         Optional<Account> account = accounts.get(member);
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -97,7 +97,7 @@ final class SpaceRules {
         return changeRole(member, space, Optional.of(role));
     }
 
-    Outcome publish(Signer author, long space, byte[] body) {
+    Outcome publish(Actor author, long space, byte[] body) {
         Optional<Space> found = spaces.get(space);
         if (found.isEmpty()) {
             return Outcome.of(Verdict.NO_SUCH_SPACE);
@@ -111,7 +111,7 @@ final class SpaceRules {
         return Outcome.creating(number);
     }
 
-    Verdict erase(Signer author, long number) {
+    Verdict erase(Actor author, long number) {
         Optional<Post> post = posts.get(number);
         if (post.isEmpty()) {
             return Verdict.NO_SUCH_POST;
@@ -141,11 +141,11 @@ final class SpaceRules {
         return Verdict.DONE;
     }
 
-    private static boolean holds(Signer signer, long space, Role role) {
+    private static boolean holds(Actor signer, long space, Role role) {
         return signer.account().roleIn(space).equals(Optional.of(role));
     }
 
-    private static boolean isInTooManySpaces(Signer signer) {
+    private static boolean isInTooManySpaces(Actor signer) {
         return signer.account().roles().spaceCount() >= Roles.MAX_SPACES;
     }
 }

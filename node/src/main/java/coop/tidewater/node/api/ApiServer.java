@@ -40,7 +40,7 @@ import java.util.concurrent.TimeUnit;
  * A node's door to its clients; docs/PROTOCOL.md describes it from the outside.
  *
  * <p>An action comes in by the {@link Router} or a {@link WebSocket}, waits its connection's turn in a {@link Lane}, is
- * checked by the {@link Vetting}, and lies on the {@link Desk} until its block is certified. Its receipt goes back through
+ * checked by the {@link ActionValidator}, and lies on the {@link PendingActions} until its block is certified. Its receipt goes back through
  * the {@link Caller} to a {@link Responder}. A read takes another lane, to {@link Reads}.
  */
 public final class ApiServer implements AutoCloseable {
@@ -59,17 +59,17 @@ public final class ApiServer implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("api-desk", true));
     private final ExecutorService readers =
             Executors.newFixedThreadPool(READER_THREADS, new DefaultThreadFactory("api-reader", true));
-    private final Doorway doorway = new Doorway();
+    private final ConnectionLimiter doorway = new ConnectionLimiter();
 
     private final Optional<ApiTls> tls;
     private final Ledger ledger;
     private final Host host;
-    private final Desk desk;
+    private final PendingActions desk;
     private final HeldReads heldReads;
     private final Reads reads;
     private final Pages pages;
     private final ApiMetrics metrics;
-    private final Gallery gallery;
+    private final ExplorerApi gallery;
     private final Lane.Destination toIntake;
     private final Lane.Destination toQuickReads;
     private final Lane.Destination toReads;
@@ -86,14 +86,14 @@ public final class ApiServer implements AutoCloseable {
         this.tls = tls;
         this.ledger = ledger;
         this.host = host;
-        this.desk = new Desk(ledger, host, this::onDeskThread, this::conclude);
+        this.desk = new PendingActions(ledger, host, this::onDeskThread, this::conclude);
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
         this.pages = new Pages(ledger, host, registry);
         this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
-        this.gallery = new Gallery(ledger, host, metrics);
-        this.toIntake = new Lane.Destination(signaturePool, new Vetting(ledger, host, reads, desk)::serve);
+        this.gallery = new ExplorerApi(ledger, host, metrics);
+        this.toIntake = new Lane.Destination(signaturePool, new ActionValidator(ledger, host, reads, desk)::serve);
         // What is in memory is read on the I/O thread: to wake another would cost more than the read.
         this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
         this.toReads = new Lane.Destination(readers, reads::serve);

@@ -1,8 +1,8 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.node.core.edge.Glimpse;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.host.GraphSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class GraphPicture {
     private final Host host;
     private final ApiMetrics metrics;
-    private @Nullable Glimpse glimpse;
+    private @Nullable GraphSnapshot glimpse;
     private long glimpsedNanos;
 
     GraphPicture(Host host, ApiMetrics metrics) {
@@ -25,8 +25,8 @@ final class GraphPicture {
     }
 
     ObjectNode from(long firstSeat) {
-        Glimpse now = recentGlimpse();
-        List<Glimpse.Creator> creators = now.creators();
+        GraphSnapshot now = recentGlimpse();
+        List<GraphSnapshot.Creator> creators = now.creators();
         long below = creators.stream().filter(each -> each.seat() < firstSeat).count();
         int first = Math.clamp(below, 0, Math.max(0, creators.size() - Limits.DRAWN_SEATS));
         int end = Math.min(creators.size(), first + Limits.DRAWN_SEATS);
@@ -42,7 +42,7 @@ final class GraphPicture {
         return json;
     }
 
-    private Glimpse recentGlimpse() {
+    private GraphSnapshot recentGlimpse() {
         if (glimpse == null || System.nanoTime() - glimpsedNanos > Limits.GLIMPSE_INTERVAL.toNanos()) {
             glimpse = host.glimpse()
                     .orTimeout(Limits.MAX_READ_WAIT.toMillis(), TimeUnit.MILLISECONDS)
@@ -52,7 +52,7 @@ final class GraphPicture {
         return glimpse;
     }
 
-    private static ObjectNode seat(Glimpse.Creator creator) {
+    private static ObjectNode seat(GraphSnapshot.Creator creator) {
         ObjectNode json = Json.object()
                 .put("id", creator.seat())
                 .put("connected", creator.isConnected())
@@ -61,9 +61,9 @@ final class GraphPicture {
         return json;
     }
 
-    private static void addEvents(Glimpse glimpse, int firstCreator, int endCreator, ArrayNode events) {
+    private static void addEvents(GraphSnapshot glimpse, int firstCreator, int endCreator, ArrayNode events) {
         Map<EventRef, Integer> places = new HashMap<>();
-        for (Glimpse.Round round : glimpse.rounds()) {
+        for (GraphSnapshot.Round round : glimpse.rounds()) {
             round.events().stream()
                     .filter(event -> firstCreator <= event.creator() && event.creator() < endCreator)
                     .limit(Limits.DRAWN_EVENTS_PER_ROUND)
@@ -85,7 +85,7 @@ final class GraphPicture {
         }
     }
 
-    private static String kindOf(Event event, Glimpse.Round round) {
+    private static String kindOf(Event event, GraphSnapshot.Round round) {
         if (!event.slot().isWitness()) {
             return "plain";
         }

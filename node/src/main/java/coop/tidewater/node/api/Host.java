@@ -1,12 +1,12 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.GraphSnapshot;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.mempool.IncomingAction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +28,8 @@ public interface Host {
     void settle(List<Item> actions);
 
     /** The top of the graph, if the host has one. */
-    default CompletableFuture<Glimpse> glimpse() {
-        return CompletableFuture.completedFuture(new Glimpse(-1, List.of(), List.of()));
+    default CompletableFuture<GraphSnapshot> glimpse() {
+        return CompletableFuture.completedFuture(new GraphSnapshot(-1, List.of(), List.of()));
     }
 
     /** Where else the members' page may turn. The roster does not say: its addresses are for peers. */

@@ -1,7 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Toll;
-import coop.tidewater.node.core.edge.Allowance;
+import coop.tidewater.replica.host.TokenBucket;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,7 +19,7 @@ final class OldBlocks implements Toll {
     }
 
     private final LongSupplier nowMillis;
-    private final Allowance actions = new Allowance();
+    private final TokenBucket actions = new TokenBucket();
 
     OldBlocks(LongSupplier nowMillis) {
         this.nowMillis = nowMillis;

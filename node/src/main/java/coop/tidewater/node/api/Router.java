@@ -30,11 +30,11 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final Caller caller;
     private final Ledger ledger;
     private final Pages pages;
-    private final Gallery gallery;
+    private final ExplorerApi gallery;
     private final Executor readers;
     private boolean busy;
 
-    Router(Caller caller, Ledger ledger, Pages pages, Gallery gallery, Executor readers) {
+    Router(Caller caller, Ledger ledger, Pages pages, ExplorerApi gallery, Executor readers) {
         this.caller = caller;
         this.ledger = ledger;
         this.pages = pages;

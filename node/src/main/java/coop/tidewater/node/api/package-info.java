@@ -3,10 +3,10 @@
  *
  * <pre>
  * The edge      ApiServer, Host, Limits, ApiMetrics
- * Connections   Doorway, ApiTls, Router, WebSocket, Caller, Lane, Ticket
- * Actions        Vetting, Desk
+ * Connections   ConnectionLimiter, ApiTls, Router, WebSocket, Caller, Lane, Ticket
+ * Actions        ActionValidator, Desk
  * Reads         Reads, HeldReads, Pages
- * Onlookers     Gallery, Usher, Statement, Feed, GraphPicture, OpenBlock
+ * Onlookers     ExplorerApi, Usher, Statement, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */

@@ -4,10 +4,10 @@ import static coop.tidewater.node.config.Settings.wholeNumber;
 
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.edge.ReplayLimit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.host.ReplayLimit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;

@@ -2,10 +2,10 @@ package coop.tidewater.node.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.Message;
 import io.netty.channel.EventLoop;
 import java.net.ProtocolException;
 import java.util.HashMap;

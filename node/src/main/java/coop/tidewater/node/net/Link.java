@@ -1,12 +1,12 @@
 package coop.tidewater.node.net;
 
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -172,7 +172,7 @@ final class Link extends ByteToMessageDecoder {
             return;
         }
         traffic.receivedMessages.increment();
-        if (message instanceof Sketch sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
+        if (message instanceof CompactEvent sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             sketch.checkAhead(key);
         }

@@ -8,13 +8,13 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -343,7 +343,7 @@ public final class Mesh implements AutoCloseable {
         }
     }
 
-    boolean isCreatorOf(Sketch sketch, int peer) {
+    boolean isCreatorOf(CompactEvent sketch, int peer) {
         return roster.creatorOf(peer) == sketch.ref().creator();
     }
 

@@ -13,10 +13,6 @@ import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.edge.Glimpse;
-import coop.tidewater.node.core.edge.Submission;
-import coop.tidewater.node.core.outbox.AdmissionPolicy;
-import coop.tidewater.node.core.outbox.IncomingAction;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -38,6 +34,10 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.replica.host.GraphSnapshot;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.AdmissionPolicy;
+import coop.tidewater.replica.mempool.IncomingAction;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -191,12 +191,12 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     /** No graph is behind this node, so it shows one round with one witness. */
     @Override
-    public CompletableFuture<Glimpse> glimpse() {
+    public CompletableFuture<GraphSnapshot> glimpse() {
         var graph = new Hashgraph(
                 ledger.roster().size(), Rules.standard(ledger.roster().size()));
         graph.add(Event.create(
                 network, 0, new Slot(0, 0, 0), List.of(), 0, Payload.EMPTY, hash -> KEY.sign(hash.bytes())));
-        return CompletableFuture.completedFuture(Glimpse.of(graph, ledger.roster(), _ -> true));
+        return CompletableFuture.completedFuture(GraphSnapshot.of(graph, ledger.roster(), _ -> true));
     }
 
     @Override

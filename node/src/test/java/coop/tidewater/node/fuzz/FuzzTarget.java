@@ -6,11 +6,10 @@ import static coop.tidewater.node.fuzz.Specimens.bytesOf;
 
 import com.sun.management.ThreadMXBean;
 import coop.tidewater.client.EvidenceFile;
-import coop.tidewater.client.Lineage;
 import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.client.RosterChain;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.node.api.JsonFuzzing;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.node.log.LogFuzzing;
 import coop.tidewater.node.net.HelloFuzzing;
 import coop.tidewater.protocol.Genesis;
@@ -33,6 +32,7 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.wire.Message;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +63,7 @@ enum FuzzTarget {
     RECEIPT_FILE(() -> Specimens.vectors("receiptFiles"), FuzzTarget::receiptFile),
     EVIDENCE_FILE(
             () -> Specimens.evidence().stream()
-                    .map(lie -> new EvidenceFile(new Lineage(GENESIS, List.of()), lie).bytes()),
+                    .map(lie -> new EvidenceFile(new RosterChain(GENESIS, List.of()), lie).bytes()),
             FuzzTarget::evidenceFile),
     STORED_RECORD(Specimens::records, FuzzTarget::storedRecord),
     EVENT_LOG(() -> LogFuzzing.seeds(Specimens.events()), input -> LogFuzzing.read(input, NETWORK));

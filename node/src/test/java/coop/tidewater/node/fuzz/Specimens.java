@@ -9,10 +9,6 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.ledger.store.MemoryStore;
-import coop.tidewater.node.core.message.Message;
-import coop.tidewater.node.core.message.Sketch;
-import coop.tidewater.node.core.message.Vouch;
-import coop.tidewater.node.core.message.Want;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -44,6 +40,10 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -96,19 +96,19 @@ final class Specimens {
         Event event = events().getLast();
         var piece = PieceId.manifestOf(LEDGER.certified().header());
         return Stream.of(
-                        Sketch.bare(event),
-                        Sketch.whole(event),
+                        CompactEvent.bare(event),
+                        CompactEvent.whole(event),
                         Vouch.of(0, events().stream().map(Event::ref).toList()),
                         new Message.Pull(
                                 0,
                                 List.of(
-                                        Want.any(5),
-                                        Want.exactly(event.ref()),
-                                        new Want(Want.Kind.AFTER, 5, Hash.ZERO))),
+                                        EventRequest.any(5),
+                                        EventRequest.exactly(event.ref()),
+                                        new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
                                 0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), 1),
                         new Message.Echo(1),
-                        new Message.Parcel(1, event.payload().items()),
+                        new Message.ForwardBatch(1, event.payload().items()),
                         new Message.Declined(1),
                         new Message.Share(2, 1, NO_SIGNATURE),
                         new Message.Fetch(1, 1, 8),

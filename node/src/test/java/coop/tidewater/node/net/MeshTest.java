@@ -7,7 +7,6 @@ import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.wire.Message;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -45,7 +45,7 @@ import org.junit.jupiter.api.Timeout;
 class MeshTest {
     private static final Hash NETWORK = Hash.of(new byte[] {1});
     private static final Message LARGE =
-            new Message.Parcel(0, Collections.nCopies(64, new Item(new byte[Item.MAX_BYTES])));
+            new Message.ForwardBatch(0, Collections.nCopies(64, new Item(new byte[Item.MAX_BYTES])));
 
     private final List<Peer> peers = new ArrayList<>();
     private final Peer zero = new Peer(0);

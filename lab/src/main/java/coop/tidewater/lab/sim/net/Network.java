@@ -1,10 +1,10 @@
 package coop.tidewater.lab.sim.net;
 
 import coop.tidewater.lab.sim.time.Agenda;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

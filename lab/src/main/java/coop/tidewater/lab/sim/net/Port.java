@@ -1,8 +1,8 @@
 package coop.tidewater.lab.sim.net;
 
 import coop.tidewater.lab.sim.time.Agenda;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.replica.wire.Message;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

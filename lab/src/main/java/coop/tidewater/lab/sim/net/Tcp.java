@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.net;
 
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.core.message.Vouch;
+import coop.tidewater.replica.wire.Vouch;
 import java.util.random.RandomGenerator;
 
 /** What TLS over TCP adds to a message, in bytes and in time. The congestion window is not modelled. */

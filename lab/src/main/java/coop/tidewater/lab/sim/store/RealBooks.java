@@ -8,8 +8,8 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Toll;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
@@ -78,7 +78,7 @@ public final class RealBooks implements Books {
 
     @Override
     public long keptFromHeight() {
-        return upkeep.historyBytes() == Ledger.KEEP_ALL_HISTORY ? skippedHeight + 1 : keptFor(Shelf.SNAPSHOTS);
+        return upkeep.historyBytes() == Ledger.KEEP_ALL_HISTORY ? skippedHeight + 1 : keptFor(SnapshotStore.SNAPSHOTS);
     }
 
     private long keptFor(long checkpoints) {

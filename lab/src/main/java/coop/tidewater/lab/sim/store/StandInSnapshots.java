@@ -3,8 +3,8 @@ package coop.tidewater.lab.sim.store;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.ledger.snapshot.Shelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -56,7 +56,7 @@ final class StandInSnapshots {
 
     private void shelve(Anchor block) {
         shelfNewestFirst.addFirst(block);
-        if (shelfNewestFirst.size() > Shelf.SNAPSHOTS) {
+        if (shelfNewestFirst.size() > SnapshotStore.SNAPSHOTS) {
             shelfNewestFirst.removeLast();
         }
     }

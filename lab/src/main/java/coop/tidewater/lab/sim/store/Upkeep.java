@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.core.edge.ReplayLimit;
+import coop.tidewater.replica.host.ReplayLimit;
 import java.util.random.RandomGenerator;
 
 /**

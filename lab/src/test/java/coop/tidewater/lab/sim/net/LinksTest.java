@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
-import coop.tidewater.node.core.message.Message;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -45,7 +45,7 @@ class LinksTest {
 
                 @Override
                 public void received(int peer, Message message) {
-                    numbers.add(((Message.Parcel) message).number());
+                    numbers.add(((Message.ForwardBatch) message).number());
                     arrivalMicros.add(agenda.nowMicros());
                 }
             });
@@ -62,7 +62,7 @@ class LinksTest {
 
     private void send(int count, int bytes) {
         for (int number = 0; number < count; number++) {
-            ports.getFirst().send(1, new Message.Parcel(number, List.of(new Item(new byte[bytes]))));
+            ports.getFirst().send(1, new Message.ForwardBatch(number, List.of(new Item(new byte[bytes]))));
         }
     }
 

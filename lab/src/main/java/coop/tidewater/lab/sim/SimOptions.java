@@ -1,0 +1,82 @@
+package coop.tidewater.lab.sim;
+
+import static java.util.Objects.requireNonNullElse;
+
+import coop.tidewater.hashgraph.Judges;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.replica.host.Pace;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The options that change what nodes are built with, for measuring trade-offs. Each applies to scenarios only. */
+final class SimOptions {
+    @Option(
+            names = "--set",
+            paramLabel = "FIELD=VALUE",
+            description = "SimOptions: one field of the pace, such as eventMillis=80 or maxOtherParents=16.")
+    Map<String, String> fields = new LinkedHashMap<>();
+
+    @Option(names = "--judges", description = "SimOptions: whether all judges must descend from an event, or any.")
+    @Nullable
+    Judges judges;
+
+    @Option(names = "--depth", description = "SimOptions: the rounds for which an event can still be ordered.")
+    @Nullable
+    Integer depth;
+
+    @Option(
+            names = "--sync-millis",
+            description = "SimOptions: the mean time of a disk sync (default: ${DEFAULT-VALUE}).")
+    double syncMillis = (double) Costs.TARGET.syncMicros() / Micros.PER_MILLI;
+
+    @Option(
+            names = "--apply-micros",
+            description = "SimOptions: the time to apply one action (default: ${DEFAULT-VALUE}).")
+    double applyMicros = Costs.TARGET.applyMicrosPerItem();
+
+    @Option(
+            names = "--no-noise",
+            description = "SimOptions: like machines that start at once, never pause, and agree on the time.")
+    boolean isQuiet;
+
+    @Option(names = "--no-suspension", description = "SimOptions: proved liars keep their seats.")
+    boolean keepsLiars;
+
+    Genesis.Discipline discipline() {
+        return keepsLiars ? Genesis.Discipline.OFF : Genesis.Discipline.STANDARD;
+    }
+
+    boolean isStandard() {
+        return !keepsLiars && fields.isEmpty() && judges == null && depth == null && costs().equals(Costs.TARGET);
+    }
+
+    Pace pace(int rosterSize) {
+        Pace pace = Pace.standard(rosterSize);
+        if (fields.isEmpty()) {
+            return pace;
+        }
+        ObjectNode json = Json.MAPPER.valueToTree(pace);
+        fields.forEach((field, value) -> {
+            if (!json.has(field)) {
+                throw new IllegalArgumentException("a pace has no field " + field + ", only " + json.propertyNames());
+            }
+            json.put(field, value);
+        });
+        return Json.MAPPER.treeToValue(json, Pace.class);
+    }
+
+    Rules rules(int rosterSize) {
+        Rules rules = Rules.standard(rosterSize);
+        return rules.withDepth(requireNonNullElse(depth, rules.depth()))
+                .withJudges(requireNonNullElse(judges, rules.judges()));
+    }
+
+    Costs costs() {
+        return new Costs(Micros.ofMillis(syncMillis), applyMicros, isQuiet ? Noise.NONE : Noise.TARGET);
+    }
+}

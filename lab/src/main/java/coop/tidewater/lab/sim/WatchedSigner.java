@@ -1,0 +1,56 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Signer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an event that this process has just made from one of the node's own that came back from a peer. */
+final class WatchedSigner implements Signer {
+    private final Signer notary;
+    private @Nullable Hash lastSigned;
+
+    WatchedSigner(Signer notary) {
+        this.notary = notary;
+    }
+
+    boolean hasJustSigned(Event event) {
+        return event.hash().equals(lastSigned);
+    }
+
+    @Override
+    public Signature signEvent(Hash event) {
+        lastSigned = event;
+        return notary.signEvent(event);
+    }
+
+    @Override
+    public boolean holds(Seat seat) {
+        return notary.holds(seat);
+    }
+
+    @Override
+    public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
+        return notary.isEventSignedBy(creator, event, signature);
+    }
+
+    @Override
+    public BlsSignature signBlock(Hash block) {
+        return notary.signBlock(block);
+    }
+
+    @Override
+    public Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
+        return notary.aggregate(shares);
+    }
+
+    @Override
+    public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
+        return notary.isBlockSignedBy(signers, block, aggregate);
+    }
+}

@@ -1,0 +1,123 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.snapshot.Manifest;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+
+/** Gets certified blocks onto the disk at once, and the state that they lead to at checkpoints. */
+final class Checkpointer {
+    /** What a certified header takes on the disk, roughly. */
+    private static final int HEADER_BYTES = 320;
+
+    private final State state;
+    private final WriteBehind disk;
+    private final Storage vault;
+    private final ReceiptIndex index;
+    private final Cadence cadence;
+    private volatile Checkpoint checkpoint;
+    private Batch sinceCheckpoint = new Batch();
+    private long bodyBytesSinceCheckpoint;
+    private Manifest manifest;
+    private volatile Anchor durable;
+
+    Checkpointer(Checkpoint checkpoint, State state, Storage vault, ReceiptIndex index, Cadence cadence) {
+        this.checkpoint = checkpoint;
+        this.state = state;
+        this.disk = vault.disk();
+        this.vault = vault;
+        this.index = index;
+        this.cadence = cadence;
+        this.durable = checkpoint.anchor();
+        this.manifest = shelve();
+    }
+
+    /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
+    void publish(Receipts receipts, BlockMaker.Link link) {
+        var withBlock = new Batch();
+        History.save(receipts.block(), link, withBlock);
+        advance(receipts, link, withBlock, () -> disk.submit(withBlock));
+        BlockHeader header = receipts.block().header();
+        if (header.endsEpoch()) {
+            sync(); // Events of the next epoch must never be on a disk that lacks its roster.
+        } else if (header.height() % cadence.blocksPerSync() == 0) {
+            startSync();
+        }
+    }
+
+    /** The same for a block that was read from this disk. */
+    void republish(Receipts receipts, BlockMaker.Link link) {
+        advance(receipts, link, new Batch(), () -> {});
+    }
+
+    private void advance(Receipts receipts, BlockMaker.Link link, Batch withBlock, Runnable save) {
+        index.add(receipts);
+        if (checkpoint.followsAGap(receipts.block().header())) {
+            index.addNumbers(BlockBody.of(new Block(receipts.block(), link.body())));
+        }
+        state.certifyOldest(Anchor.of(receipts.block()), withBlock, sinceCheckpoint, save);
+        bodyBytesSinceCheckpoint += link.body().length;
+        if (isCheckpointDue()) {
+            takeCheckpoint();
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        BlockHeader last = checkpoint.anchor().header();
+        BlockHeader now = state.anchor().header();
+        return now.height() - last.height() >= cadence.blocksPerCheckpoint()
+                || now.position() - last.position() >= cadence.actionsPerCheckpoint()
+                || sinceCheckpoint.sizeBytes() + bodyBytesSinceCheckpoint >= cadence.bytesPerCheckpoint();
+    }
+
+    /** It only hands over the changes that the blocks left behind; they are merged and written on the disk's thread. */
+    private void takeCheckpoint() {
+        long blocks =
+                state.anchor().header().height() - checkpoint.anchor().header().height();
+        checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount());
+        sinceCheckpoint.add(checkpoint.toRun());
+        index.closeSegment(segment -> {
+            sinceCheckpoint.add(segment);
+            disk.submit(sinceCheckpoint);
+        });
+        state.checkpointed();
+        manifest = shelve();
+        vault.pruner().checkpointed(state.anchor().header().height(), bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
+        sinceCheckpoint = new Batch();
+        bodyBytesSinceCheckpoint = 0;
+    }
+
+    private Manifest shelve() {
+        Anchor block = state.anchor();
+        Manifest now = Manifest.of(state);
+        disk.then(store -> vault.shelf().add(block, now, store.view()));
+        return now;
+    }
+
+    /** Of the last checkpoint. */
+    Manifest manifest() {
+        return manifest;
+    }
+
+    Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    void sync() {
+        startSync();
+        disk.drain();
+    }
+
+    void startSync() {
+        Anchor newest = state.anchor();
+        disk.sync(() -> durable = newest);
+    }
+
+    Anchor durable() {
+        return durable;
+    }
+}

@@ -1,0 +1,47 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.snapshot.Backfill;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import java.util.Optional;
+
+/** A state that is loaded and checked, with the parts that carry it forward. */
+record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
+    /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
+    static Optional<LoadedState> open(Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence) {
+        State state;
+        try {
+            state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount());
+        } catch (NotHeldException notWhole) {
+            return Optional.empty();
+        }
+        var index = new ReceiptIndex(
+                vault.disk(), checkpoint.ordinal(), checkpoint.anchor().header().height());
+        return Optional.of(new LoadedState(
+                state,
+                new BlockMaker(genesis, state),
+                index,
+                new Checkpointer(checkpoint, state, vault, index, cadence),
+                new Backfill(state, vault.disk())));
+    }
+
+    /** Goes on to the newest certified block on the disk, and syncs. */
+    void replayOwnBlocks(History history) {
+        try {
+            for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
+                BlockMaker.Link link =
+                        chain.takeCertified(chain.replay(next.get()).header());
+                archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
+            }
+        } catch (NotHeldException afterRepair) {
+            // The block changes a post that is being fetched anew. Peers have it, and the blocks after it.
+        }
+        archivist.sync();
+    }
+
+    private Optional<Block> nextBlockIn(History history) {
+        return history.block(chain.newest().header().height() + 1);
+    }
+}

@@ -1,0 +1,6 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.state.Account;
+
+/** The account that an action acts for, as it was just before. */
+record Actor(long number, Account account) {}

@@ -1,0 +1,58 @@
+package coop.tidewater.node;
+
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Signer;
+import java.util.List;
+import java.util.Optional;
+
+/** Signs and checks with real keys. */
+public final class KeySigner implements Signer {
+    private final NodeKeys keys;
+    private Hash lastSigned = Hash.ZERO;
+
+    public KeySigner(NodeKeys keys) {
+        this.keys = keys;
+    }
+
+    /** Whether this process has just made the event. One under its key that a peer brings is a former self's. */
+    boolean hasJustSigned(Event event) {
+        return event.hash().equals(lastSigned);
+    }
+
+    @Override
+    public boolean holds(Seat seat) {
+        return keys.holds(seat);
+    }
+
+    @Override
+    public Signature signEvent(Hash event) {
+        lastSigned = event;
+        return keys.nodeKey().sign(event.bytes());
+    }
+
+    @Override
+    public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
+        return creator.nodeKey().verifies(event.bytes(), signature);
+    }
+
+    @Override
+    public BlsSignature signBlock(Hash block) {
+        return keys.blockKey().sign(block);
+    }
+
+    @Override
+    public Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
+        return Bls.aggregate(shares);
+    }
+
+    @Override
+    public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
+        return Bls.verifies(signers.stream().map(Seat::blockKey).toList(), block, aggregate);
+    }
+}

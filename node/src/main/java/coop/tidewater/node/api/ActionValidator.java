@@ -1,0 +1,91 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.ledger.Affiliation;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.IncomingAction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The checks that an action passes, on the signature pool, before the {@link PendingActions} takes it. */
+final class ActionValidator {
+    /** For a signer that has no account, whose action goes no further. */
+    private static final Affiliation NONE = new Affiliation(0, 1);
+
+    private final Ledger ledger;
+    private final Hash network;
+    private final Host host;
+    private final Reads reads;
+    private final PendingActions desk;
+
+    ActionValidator(Ledger ledger, Host host, Reads reads, PendingActions desk) {
+        this.ledger = ledger;
+        this.network = ledger.genesis().hash();
+        this.host = host;
+        this.reads = reads;
+        this.desk = desk;
+    }
+
+    void serve(List<Ticket> turn) {
+        NodeStatus status = host.status();
+        if (!status.isServing()) {
+            turn.forEach(ticket -> ticket.answer(Reads.notReady(status)));
+            return;
+        }
+        long checkedAtHeight = ledger.certified().header().height();
+        var passed = new ArrayList<PendingActions.Arrival>(turn.size());
+        for (Ticket ticket : turn) {
+            try {
+                var submit = (Request.Submit) ticket.request();
+                Action action = Action.of(submit.action().bytes());
+                Affiliation coop = ledger.affiliation(action.signer()).orElse(NONE);
+                var incoming = new IncomingAction(
+                        submit.action(), action.signer(), coop.coop(), coop.weight(), submit.isRepeat());
+                answerAtOnce(action, incoming)
+                        .ifPresentOrElse(
+                                ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+            } catch (MalformedException e) {
+                ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));
+            } catch (RuntimeException e) {
+                ticket.answer(Reads.failed(e));
+            }
+        }
+        if (!passed.isEmpty()) {
+            desk.take(passed, checkedAtHeight);
+        }
+    }
+
+    /** Empty if the action is to be ordered. The signature, which costs the most, is checked last. */
+    private Optional<Response> answerAtOnce(Action action, IncomingAction incoming) {
+        if (!action.isFor(network)) {
+            return Optional.of(new Problem(Code.WRONG_NETWORK, "this is network " + network));
+        }
+        Standing standing = ledger.standing(action);
+        if (standing != Standing.OPEN) {
+            return Optional.of(reads.finalWordOn(action).orElseGet(() -> Problem.of(standing, action)));
+        }
+        if (desk.holds(action)) {
+            return Optional.empty(); // These very bytes have passed already.
+        }
+        Submission verdict = host.admission().judge(incoming);
+        if (verdict != Submission.TAKEN) {
+            return Optional.of(PendingActions.refusal(verdict));
+        }
+        return action.verifies(network)
+                ? Optional.empty()
+                : Optional.of(
+                        new Problem(
+                                Code.BAD_SIGNATURE,
+                                "it was not made over these bytes by the action's key, or a new key's proof of possession fails"));
+    }
+}

@@ -1,0 +1,179 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Receipts;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.mempool.IncomingAction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+
+/**
+ * The actions that this node has taken, and the clients who wait for their receipts. One thread changes it.
+ *
+ * <p>Once the host has an action, its clients are never told "refused" unless the host itself gives it back: they get a
+ * receipt, a proof that there can be none, or "outcome unknown".
+ */
+final class PendingActions {
+    private static final Problem BUSY =
+            new Problem(Code.OVERLOADED, "it has too much to order, or too few of its peers take part");
+    private static final Problem OVER_SHARE =
+            new Problem(Code.TOO_MANY, "this account has more actions waiting here than its share; send fewer");
+    private static final Problem ON_ITS_WAY =
+            new Problem(Code.OUTCOME_UNKNOWN, "the action is on its way, and an earlier request will get its receipt");
+
+    /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
+    private static final Duration REVIEW_AFTER = Duration.ofSeconds(1);
+
+    /** An action that has passed the {@link ActionValidator}. */
+    record Arrival(Action action, IncomingAction incoming, Ticket ticket) {}
+
+    private static final class Pending {
+        final Action action;
+        final List<Ticket> waiters = new ArrayList<>(1);
+        final long takenNanos;
+        long reviewNanos;
+
+        Pending(Action action, long takenNanos) {
+            this.action = action;
+            this.takenNanos = takenNanos;
+            this.reviewNanos = takenNanos + REVIEW_AFTER.toNanos();
+        }
+    }
+
+    private final Ledger ledger;
+    private final Host host;
+    private final Executor thread;
+    private final BiConsumer<Action, List<Ticket>> conclude;
+    private final Map<Hash, Pending> pending = new ConcurrentHashMap<>();
+
+    private final List<Item> settled = new ArrayList<>();
+
+    private long receiptedHeight;
+
+    /** @param conclude answers the clients of an action that can no longer be applied, on another thread */
+    PendingActions(Ledger ledger, Host host, Executor thread, BiConsumer<Action, List<Ticket>> conclude) {
+        this.ledger = ledger;
+        this.host = host;
+        this.thread = thread;
+        this.conclude = conclude;
+    }
+
+    /** Any thread may ask. */
+    int size() {
+        return pending.size();
+    }
+
+    /** Any thread may ask. */
+    boolean holds(Action action) {
+        return pending.containsKey(action.id());
+    }
+
+    static Problem refusal(Submission verdict) {
+        return verdict == Submission.OVER_SHARE ? OVER_SHARE : BUSY;
+    }
+
+    /** Any thread may call this, with actions that were still open at that height or later. */
+    void take(List<Arrival> arrivals, long checkedAtHeight) {
+        thread.execute(() -> {
+            var fresh = new ArrayList<IncomingAction>(arrivals.size());
+            long nowNanos = System.nanoTime();
+            for (Arrival arrival : arrivals) {
+                // A block that came in between may hold the action, and its receipts have gone by.
+                if (checkedAtHeight < receiptedHeight && ledger.standing(arrival.action()) != Standing.OPEN) {
+                    conclude.accept(arrival.action(), List.of(arrival.ticket()));
+                    continue;
+                }
+                Pending entry = pending.computeIfAbsent(arrival.action().id(), _ -> {
+                    fresh.add(arrival.incoming());
+                    return new Pending(arrival.action(), nowNanos);
+                });
+                join(entry, arrival, nowNanos);
+            }
+            host.submit(fresh, (action, verdict) -> thread.execute(() -> takeBack(action.item(), verdict)));
+        });
+    }
+
+    /** A client that repeats itself to the same node all through a long wait would otherwise hold ever more memory. */
+    private void join(Pending entry, Arrival arrival, long nowNanos) {
+        Ticket ticket = arrival.ticket();
+        boolean waitsAlready = arrival.incoming().isRepeat()
+                && nowNanos - entry.takenNanos > REVIEW_AFTER.toNanos()
+                && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
+        if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
+            ticket.answer(ON_ITS_WAY);
+        } else {
+            entry.waiters.add(ticket);
+            ticket.acknowledge();
+        }
+    }
+
+    private void takeBack(Item item, Submission verdict) {
+        Pending entry = pending.remove(Hash.of(item.bytes()));
+        if (entry != null) {
+            entry.waiters.forEach(ticket -> ticket.answer(refusal(verdict)));
+        }
+    }
+
+    /** On the desk's thread, for every block in turn. */
+    void hand(Receipts receipts) {
+        receiptedHeight = receipts.block().header().height();
+        for (int index = 0; index < receipts.size() && !pending.isEmpty(); index++) {
+            Pending entry = pending.get(receipts.actionId(index));
+            if (entry != null) {
+                settle(entry, new Response.Receipted(receipts.receipt(index)));
+            }
+        }
+        tellHost();
+    }
+
+    /** On the desk's thread, a few times a second. */
+    void review() {
+        long nowNanos = System.nanoTime();
+        boolean halted = host.status().phase() == NodeStatus.Phase.HALTED;
+        for (Pending entry : pending.values()) {
+            if (halted || nowNanos - entry.takenNanos > Request.MAX_WAIT.toNanos()) {
+                String why = halted ? "the node has halted" : "there is no receipt yet";
+                settle(entry, new Problem(Code.OUTCOME_UNKNOWN, why + "; send the same bytes again, to any node"));
+            } else if (nowNanos - entry.reviewNanos > 0) {
+                // Ever more seldom, so that a long backlog costs little to keep.
+                entry.reviewNanos = nowNanos + (nowNanos - entry.takenNanos);
+                if (ledger.standing(entry.action) != Standing.OPEN) {
+                    settle(entry);
+                    conclude.accept(entry.action, entry.waiters);
+                }
+            }
+        }
+        tellHost();
+    }
+
+    private void settle(Pending entry, Response response) {
+        settle(entry);
+        entry.waiters.forEach(ticket -> ticket.answer(response));
+    }
+
+    private void settle(Pending entry) {
+        pending.remove(entry.action.id());
+        settled.add(entry.action.toItem());
+    }
+
+    private void tellHost() {
+        if (!settled.isEmpty()) {
+            host.settle(List.copyOf(settled));
+            settled.clear();
+        }
+    }
+}

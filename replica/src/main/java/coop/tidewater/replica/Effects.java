@@ -1,0 +1,71 @@
+package coop.tidewater.replica;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
+
+/**
+ * Everything that a {@link Replica} asks of the world. A node answers with sockets, disks and threads; the simulator
+ * with a schedule. No call may block or call back into the replica: results come later, as inputs. Peers are named
+ * by their seat's id.
+ */
+public interface Effects {
+    /** Messages to one peer arrive in order. A link that loses any must disconnect; with no link they are dropped. */
+    void send(int peer, Message message);
+
+    /** Sends to every connected peer, in this order. */
+    void broadcast(int[] peers, Message message);
+
+    /** Has the ledger {@linkplain Message.Request#answerFrom answer}, then calls {@link Replica#served}. */
+    void serve(int peer, Message.Request request);
+
+    /** Appends to the event log. */
+    void log(Event event);
+
+    /** Makes all that was logged so far durable, then calls {@link Replica#synced} with this mark. */
+    void sync(long mark);
+
+    /**
+     * Checks the signatures of the event's items, and calls {@link Replica#foundGood} if every item is good.
+     *
+     * @param rank if checks have to wait, the lowest should go first
+     */
+    void check(Event event, Roster roster, int rank);
+
+    /** An honest node has found all the event's items good. Any ordered event that is not trusted must be checked. */
+    void trust(Event event, Roster roster);
+
+    /** Checks the signatures of a parcel that a peer asks us to carry, then calls {@link Replica#screened}. */
+    void screen(Message.ForwardBatch parcel);
+
+    /** Applies the next round, then calls {@link Replica#applied}, unless an earlier round ended the epoch. */
+    void apply(Roster roster, OrderedRound round);
+
+    /** Applies the next block, whose certificate and body are already checked, then calls {@link Replica#applied}. */
+    void replay(Block block);
+
+    /** The oldest applied block that lacked a certificate has one: receipts and reads may now hang from it. */
+    void certify(CertifiedHeader certified);
+
+    /** Goes to the {@link Restorer}, after all that the ledger was given before. */
+    void restore(Anchor snapshot, List<EpochChange> changes);
+
+    /** Goes to the {@link Restorer}, on the same thread. */
+    void keep(int peer, Message.Piece piece);
+
+    /** A new epoch has begun, with these peers. */
+    void enter(Roster roster);
+
+    /** The network certified another block than this node made. It must stop answering, and keep the evidence. */
+    void diverged(BlockHeader own, CertifiedHeader certified);
+
+    /** Going on could give a wrong answer. The node must stop answering and say why. */
+    void halt(String reason);
+}

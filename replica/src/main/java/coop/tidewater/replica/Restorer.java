@@ -1,0 +1,83 @@
+package coop.tidewater.replica;
+
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.Restorable;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a {@link Replica} and its ledger's writer, on the writer's thread. It passes on snapshots and their
+ * pieces, reports what the ledger lacks, and holds back a block that changes a post which has not arrived.
+ */
+public final class Restorer {
+    private final Restorable ledger;
+    private final Consumer<Consumer<Replica>> replica;
+    /** The replica bounds these, as it does all the blocks that it has given the ledger. */
+    private final Queue<Runnable> heldBack = new ArrayDeque<>();
+
+    private @Nullable BlockHeader target;
+
+    /** @param replica takes inputs for the replica, in order */
+    public Restorer(Restorable ledger, Consumer<Consumer<Replica>> replica) {
+        this.ledger = ledger;
+        this.replica = replica;
+    }
+
+    /** Runs a step that applies or replays a block, as soon as the posts that it and those before it change are held. */
+    public void extend(Runnable step) {
+        heldBack.add(step);
+        if (heldBack.size() == 1) {
+            runHeldBack();
+        }
+        reportShortfall();
+    }
+
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        heldBack.clear();
+        target = snapshot.header();
+        ledger.restore(snapshot, changes);
+        reportShortfall();
+    }
+
+    public void keep(int peer, Message.Piece piece) {
+        Delivery delivery = ledger.take(piece.id(), piece.bytes());
+        replica.accept(core -> core.checked(peer, piece, delivery));
+        BlockHeader snapshot = target;
+        if (snapshot != null && !ledger.isRestoring()) {
+            target = null;
+            Applied head = ledger.head();
+            replica.accept(core -> core.restored(snapshot, head));
+        }
+        runHeldBack();
+        reportShortfall();
+    }
+
+    private void runHeldBack() {
+        try {
+            while (!heldBack.isEmpty()) {
+                heldBack.element().run();
+                heldBack.remove();
+            }
+        } catch (NotHeldException notYet) {
+            // It changed nothing, and the ledger has noted what it waits for.
+        }
+    }
+
+    /** To be called once at the start, for the posts that were still lacking when the node stopped. */
+    public void reportShortfall() {
+        Shortfall shortfall = ledger.takeShortfall();
+        if (shortfall.isNews()) {
+            replica.accept(core -> core.lacks(shortfall));
+        }
+    }
+}

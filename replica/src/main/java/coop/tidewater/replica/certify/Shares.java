@@ -1,0 +1,92 @@
+package coop.tidewater.replica.certify;
+
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.peers.Context;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Collects peers' signatures on blocks, and adds a supermajority of them into a certificate. */
+final class Shares {
+    private final Context context;
+    private final Map<Long, Map<Integer, BlsSignature>> byHeight = new HashMap<>();
+
+    /** Peers that sent a share which did not verify. The rest of theirs are ignored, until they are pardoned. */
+    private final BitSet spoilers = new BitSet();
+
+    Shares(Context context) {
+        this.context = context;
+    }
+
+    void add(long height, int signer, BlsSignature share) {
+        if (!spoilers.get(signer)) {
+            byHeight.computeIfAbsent(height, _ -> new HashMap<>()).putIfAbsent(signer, share);
+        }
+    }
+
+    void forget(long height) {
+        byHeight.remove(height);
+    }
+
+    /** A spoiler may since have been mended, or have left its seat to an honest node. */
+    void pardon() {
+        spoilers.clear();
+    }
+
+    /** Checks only the sum of the shares, since that costs as much as checking one. */
+    Optional<Certificate> certify(long height, Hash block, Roster roster) {
+        Map<Integer, BlsSignature> shares = byHeight.getOrDefault(height, Map.of());
+        while (shares.size() >= roster.supermajority()) {
+            shares.keySet().removeIf(signer -> roster.creatorOf(signer) < 0);
+            List<Seat> signers = roster.seats().stream()
+                    .filter(seat -> shares.containsKey(seat.id()))
+                    .limit(roster.supermajority())
+                    .toList();
+            if (signers.size() < roster.supermajority()) {
+                break;
+            }
+            Optional<BlsSignature> sum = verifiedSum(signers, shares, block);
+            if (sum.isPresent()) {
+                var creators = new BitSet();
+                signers.forEach(seat -> creators.set(roster.creatorOf(seat.id())));
+                return Optional.of(new Certificate(creators, sum.get()));
+            }
+            findSpoilers(signers, shares, block);
+        }
+        return Optional.empty();
+    }
+
+    /** Given shares whose sum is wrong, halves them until the wrong ones stand alone. It finds at least one. */
+    private void findSpoilers(List<Seat> signers, Map<Integer, BlsSignature> shares, Hash block) {
+        if (signers.size() == 1) {
+            int spoiler = signers.getFirst().id();
+            spoilers.set(spoiler);
+            byHeight.values().forEach(others -> others.remove(spoiler));
+            context.counters().add(Mark.SHARES_SPOILED);
+            return;
+        }
+        List<Seat> left = signers.subList(0, signers.size() / 2);
+        List<Seat> right = signers.subList(left.size(), signers.size());
+        boolean isLeftWrong = verifiedSum(left, shares, block).isEmpty();
+        if (isLeftWrong) {
+            findSpoilers(left, shares, block);
+        }
+        if (!isLeftWrong || verifiedSum(right, shares, block).isEmpty()) {
+            findSpoilers(right, shares, block);
+        }
+    }
+
+    private Optional<BlsSignature> verifiedSum(List<Seat> signers, Map<Integer, BlsSignature> shares, Hash block) {
+        var chosen = new ArrayList<BlsSignature>(signers.size());
+        signers.forEach(seat -> chosen.add(shares.get(seat.id())));
+        return context.signer().aggregate(chosen).filter(sum -> context.signer().isBlockSignedBy(signers, block, sum));
+    }
+}

@@ -1,0 +1,85 @@
+package coop.tidewater.replica.dag;
+
+import coop.tidewater.protocol.event.EventRef;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the graph while an election stays open, when nothing can be pruned. A cap would be a deadlock, since only more
+ * events can end the election. So the time between events stretches instead: past a free number of undecided events it
+ * doubles with every {@value #EVENTS_PER_DOUBLING} more, and the graph grows by the logarithm of the time.
+ *
+ * <p>Each answer is a factor on the usual time, and 1 while rounds are decided. It reads no clock, so a restart or a wrong
+ * clock changes nothing.
+ */
+final class Slowdown {
+    static final int EVENTS_PER_DOUBLING = 35;
+
+    /** Both are more than an election takes that needs two draws. */
+    private static final int FREE_MILLIS = 5_000;
+
+    private static final int MIN_FREE_EVENTS = 50;
+
+    private final int self;
+    private final int tolerated;
+    private final int freeEvents;
+    private final LongSupplier decidedRound;
+    private final UndecidedEvents created;
+    private final UndecidedEvents sponsored;
+
+    /** @param self this node's place in the roster, or -1 */
+    Slowdown(int rosterSize, int tolerated, int self, int usualEventMillis, LongSupplier decidedRound) {
+        this.self = self;
+        this.tolerated = tolerated;
+        this.freeEvents = Math.max(MIN_FREE_EVENTS, FREE_MILLIS / usualEventMillis);
+        this.decidedRound = decidedRound;
+        this.created = new UndecidedEvents(rosterSize);
+        this.sponsored = new UndecidedEvents(rosterSize);
+    }
+
+    /**
+     * A peer's event of a decided round stands until the next decision, or liars would fill the old rounds. This node's
+     * own do not: it admits them only as it reads its log.
+     *
+     * @param weight 1, or more for an event with more than a link's worth of payload
+     */
+    void admitted(EventRef event, int weight) {
+        created.add(event.creator(), event.creator() == self ? event.round() : undecidedRoundOf(event), weight);
+    }
+
+    void sponsored(int sponsor, EventRef event, int weight) {
+        sponsored.add(sponsor, undecidedRoundOf(event), weight);
+    }
+
+    /** For this node's own events. While it is above 1 they carry no payload. */
+    double ofOwnEvents() {
+        return self < 0 ? 1 : stretch(created.of(self, decidedRound.getAsLong()));
+    }
+
+    /**
+     * For a creator's budget. What more creators have reached than can lie is an honest count, and is free: a node that
+     * comes back into a long election must take the others' events faster than they were made.
+     */
+    double ofCreator(int creator) {
+        int count = created.of(creator, decidedRound.getAsLong());
+        return count <= freeEvents
+                ? 1
+                : stretch(count - created.reachedByMoreThan(tolerated, decidedRound.getAsLong()));
+    }
+
+    /**
+     * For a sponsor's budget. It stretches as this node's events do, and also when the rounds stand still and it makes
+     * none. An honest sponsor may have named a chain of every liar's, so there only its share for each liar counts.
+     */
+    double ofSponsor(int sponsor) {
+        int perLiar = sponsored.of(sponsor, decidedRound.getAsLong()) / Math.max(1, tolerated);
+        return Math.max(ofOwnEvents(), stretch(perLiar));
+    }
+
+    private long undecidedRoundOf(EventRef event) {
+        return Math.max(event.round(), decidedRound.getAsLong() + 1);
+    }
+
+    private double stretch(int events) {
+        return events <= freeEvents ? 1 : Math.pow(2, (double) (events - freeEvents) / EVENTS_PER_DOUBLING);
+    }
+}

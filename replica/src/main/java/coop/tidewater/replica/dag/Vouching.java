@@ -1,0 +1,252 @@
+package coop.tidewater.replica.dag;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.dag.Cases.Case;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.wire.Vouch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out the checking of members' signatures, the largest cost of all, without sampling. Whether an event's items
+ * are well signed depends on their bytes alone, so the word of one honest node is as good as a check, and among more
+ * nodes than can be lying there is one. An event that has too few such vouchers when it is ordered is checked here.
+ *
+ * <p>Who checks what needs no agreement. The roster is a ring, and a node checks a creator's events unless enough of
+ * the nodes between the two have lately vouched for them. So when vouchers die, lag or keep silent, the next step in.
+ */
+public final class Vouching {
+    /** A node that had to step in stays for this long, so that liars cannot make it start and stop at will. */
+    private static final int DUTY_MILLIS = 3_000;
+    /**
+     * An event with too few vouchers counts this much, and one with enough takes one off. It takes three in a short time
+     * to make a node step in. If one did, a busy network would check everything, and so stay too busy to vouch in time.
+     */
+    private static final int SHORTFALL_WEIGHT = 4;
+
+    private static final int MAX_SHORTFALLS = 4 * SHORTFALL_WEIGHT;
+
+    /** A vouch for events that have not all arrived is kept this long. */
+    private static final int MAX_WAIT_MILLIS = 1_000;
+
+    private static final int RECOUNT_MILLIS = 100;
+    private static final int MAX_WAITING_PER_PEER = 64;
+
+    /** A voucher may name this many times the events that the network makes, and save up for as many seconds. */
+    private static final int VOUCHED_SLACK = 2;
+
+    private record Waiting(int voucher, Vouch vouch, long arrivedMillis) {}
+
+    private final Context context;
+    private final Roster roster;
+    private final Hashgraph graph;
+    private final Tips tips;
+    private final Certifier certifier;
+    private final boolean isShared;
+    private final int self;
+    private final Cases cases;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final int[] waitingByVoucher;
+    private final List<TokenBucket> vouchedSlots;
+    private final double vouchedSlotsPerSecond;
+    private final List<EventRef> foundGood = new ArrayList<>();
+
+    /** The creators whose events others are seen to check. */
+    private final BitSet relieved = new BitSet();
+
+    private final long[] neededMillis;
+    private final int[] shortfalls;
+    private @Nullable EventRef newestOwn;
+    private long countedMillis;
+
+    Vouching(Epoch.Parts parts) {
+        this.context = parts.context();
+        this.roster = parts.roster();
+        this.graph = parts.graph();
+        this.tips = parts.tips();
+        this.certifier = parts.certifier();
+        this.isShared = parts.pace().sharesChecking();
+        this.self = roster.creatorOf(context.self());
+        this.cases = new Cases(roster.size());
+        this.waitingByVoucher = new int[roster.size()];
+        this.vouchedSlots =
+                Stream.generate(TokenBucket::new).limit(roster.size()).toList();
+        this.vouchedSlotsPerSecond =
+                VOUCHED_SLACK * roster.size() * 1000.0 / parts.pace().eventMillis();
+        this.neededMillis = new long[roster.size()];
+        this.shortfalls = new int[roster.size()];
+        Arrays.fill(shortfalls, MAX_SHORTFALLS);
+        Arrays.fill(neededMillis, Long.MIN_VALUE / 2);
+    }
+
+    /** This node checked the items as they came in. */
+    void justMade(Event own) {
+        newestOwn = own.ref();
+    }
+
+    void admitted(Event event) {
+        if (event.ref().equals(newestOwn)) {
+            context.effects().trust(event, roster);
+            return;
+        }
+        var opened = new Case(event.ref());
+        cases.open(opened);
+        // An event of a certified round was nearly always applied with it, as after a restart.
+        if (!relieved.get(event.creator()) && event.round() > certifier.certifiedRound()) {
+            check(opened, event);
+        }
+        // An honest creator checks what it carries, so its signature is its vouch.
+        note(opened, event, event.creator());
+    }
+
+    /**
+     * The nearest creators on the ring go first. Busy nodes then each cover as much of it as they can, and since their
+     * stretches differ, every event gets its vouchers as long as they cover a third on average.
+     */
+    private void check(Case open, Event event) {
+        open.isChecked = true;
+        context.counters().add(Mark.ITEMS_CHECKED, event.payload().count());
+        context.effects().check(event, roster, Math.floorMod(self - event.creator(), roster.size()));
+    }
+
+    /** The deciding vouch also calls off this node's own check, if that is still waiting its turn. */
+    private void note(Case open, Event event, int voucher) {
+        if (open.vouchers.get(voucher)) {
+            return;
+        }
+        open.vouchers.set(voucher);
+        if (++open.voucherCount == roster.tolerated() + 1 && open.orderedRound > certifier.appliedRound()) {
+            context.counters()
+                    .add(
+                            Mark.ITEMS_TRUSTED,
+                            open.isChecked ? 0 : event.payload().count());
+            context.effects().trust(event, roster);
+        }
+    }
+
+    /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
+    public void foundGood(EventRef event) {
+        if (event.creator() < roster.size()
+                && cases.find(event) != null
+                && !tips.isForker(event.creator())
+                && foundGood.size() < Vouch.MAX_EVENTS) {
+            foundGood.add(event);
+        }
+    }
+
+    /** Called as an own event goes out, so that both travel in one packet. */
+    @Nullable
+    Vouch takeVouch() {
+        Vouch vouch = foundGood.isEmpty() || !isShared ? null : Vouch.of(roster.epoch(), foundGood);
+        foundGood.clear();
+        return vouch;
+    }
+
+    /** A node that is set to check everything takes nobody's word. */
+    public void receive(int peer, Vouch vouch) {
+        int voucher = roster.creatorOf(peer);
+        if (isShared
+                && context.peers().get(peer).holdsItsSeatIn(roster)
+                && vouch.epoch() == roster.epoch()
+                && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER
+                && vouchedSlots
+                        .get(voucher)
+                        .take(
+                                vouch.slots().length,
+                                context.nowMillis(),
+                                vouchedSlotsPerSecond,
+                                VOUCHED_SLACK * vouchedSlotsPerSecond)) {
+            if (!count(voucher, vouch)) {
+                waitingByVoucher[voucher]++;
+                waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
+            }
+        }
+    }
+
+    /** Counts the vouches that came before their events. */
+    private void countWaiting() {
+        countedMillis = context.nowMillis();
+        for (int left = waiting.size(); left > 0; left--) {
+            Waiting next = waiting.removeFirst();
+            if (count(next.voucher(), next.vouch()) || context.nowMillis() - next.arrivedMillis() > MAX_WAIT_MILLIS) {
+                waitingByVoucher[next.voucher()]--;
+            } else {
+                waiting.addLast(next);
+            }
+        }
+    }
+
+    private boolean count(int voucher, Vouch vouch) {
+        long[] slots = vouch.slots();
+        var events = new Event[slots.length];
+        var refs = new EventRef[slots.length];
+        for (int i = slots.length - 1; i >= 0; i--) {
+            Event event = Slot.creatorOf(slots[i]) < roster.size() ? graph.first(slots[i]) : null;
+            if (event == null) {
+                return false;
+            }
+            events[i] = event;
+            refs[i] = event.ref();
+        }
+        if (vouch.isFor(Arrays.asList(refs))) {
+            for (Event event : events) {
+                Case vouched = cases.find(event.ref());
+                if (vouched != null) {
+                    note(vouched, event, voucher);
+                }
+            }
+        }
+        return true;
+    }
+
+    void tick() {
+        if (context.nowMillis() - countedMillis >= RECOUNT_MILLIS) {
+            countWaiting();
+        }
+    }
+
+    /** Each of these events that is not trusted by now must be checked. */
+    void ordered(OrderedRound round) {
+        countWaiting();
+        for (Event event : round.events()) {
+            Case open = cases.find(event.ref());
+            if (open == null) {
+                continue;
+            }
+            open.orderedRound = round.round();
+            if (open.voucherCount <= roster.tolerated() && !open.isChecked) {
+                context.counters().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
+                check(open, event);
+            }
+            reviewDuty(event.creator(), open.vouchers);
+        }
+    }
+
+    private void reviewDuty(int creator, BitSet vouchers) {
+        int before = creator < self
+                ? vouchers.get(creator, self).cardinality()
+                : vouchers.cardinality()
+                        - vouchers.get(Math.max(0, self), creator).cardinality();
+        boolean isShort = before < Vouch.vouchersWanted(roster);
+        shortfalls[creator] = Math.clamp(shortfalls[creator] + (isShort ? SHORTFALL_WEIGHT : -1), 0, MAX_SHORTFALLS);
+        if (!isShared || creator == self || (isShort && shortfalls[creator] > SHORTFALL_WEIGHT * 2)) {
+            relieved.clear(creator);
+            neededMillis[creator] = context.nowMillis();
+        } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
+            relieved.set(creator);
+        }
+    }
+}

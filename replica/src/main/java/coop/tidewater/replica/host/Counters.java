@@ -1,0 +1,70 @@
+package coop.tidewater.replica.host;
+
+/** Counts what happened: for metrics, and so that a test of a rare path can prove that the path ran. */
+public final class Counters {
+    public enum Mark {
+        EVENTS_CREATED,
+        EVENTS_ADMITTED,
+        EVENTS_DUPLICATE,
+        EVENTS_REJECTED,
+        EVENTS_OVER_LIMIT,
+        EVENTS_PARKED,
+        EVENTS_PULLED,
+        EVENTS_PULLED_WHOLE,
+        EVENTS_SERVED,
+        RELAYS_ASKED,
+        EVENTS_STALE,
+        EVENTS_PRUNED,
+        COIN_FLIPS,
+        TICKETS_MADE,
+        TICKETS_DRAWN,
+        TICKETS_FORGED,
+        ROUNDS_DECIDED,
+        ROUNDS_DECIDED_LATE,
+        FORKERS_FOUND,
+        ACCOMPLICES_SHUNNED,
+        EVENTS_SPONSORED,
+        MESSAGES_OVER_LIMIT,
+        ITEMS_CHECKED,
+        ITEMS_CHECKED_LATE,
+        ITEMS_TRUSTED,
+        ITEMS_SIGHTED,
+
+        ITEMS_MERGED,
+        ITEMS_CARRIED,
+        ITEMS_HANDED_ON,
+        ITEMS_SENT_AGAIN,
+        ITEMS_ABANDONED,
+        PARCELS_DECLINED,
+        PARCELS_SPOILED,
+        SHARES_SPOILED,
+        BLOCKS_FETCHED,
+        BLOCKS_REJECTED,
+        CERTIFICATES_FETCHED,
+        SNAPSHOTS_BEGUN,
+        SNAPSHOTS_REPLACED,
+        SNAPSHOTS_RESTORED,
+        PIECES_KEPT,
+        PIECE_BYTES_KEPT,
+        PIECES_FORGED,
+        PIECES_LATE,
+        STARTS_FROM_DISK,
+        STARTS_AHEAD,
+        EPOCHS_ENTERED
+    }
+
+    private final long[] counts = new long[Mark.values().length];
+
+    public void add(Mark mark) {
+        add(mark, 1);
+    }
+
+    public void add(Mark mark, long count) {
+        counts[mark.ordinal()] += count;
+    }
+
+    /** From another thread the count may be a little old. */
+    public long count(Mark mark) {
+        return counts[mark.ordinal()];
+    }
+}

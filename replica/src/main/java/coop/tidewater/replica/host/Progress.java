@@ -1,0 +1,25 @@
+package coop.tidewater.replica.host;
+
+import java.util.Optional;
+
+/**
+ * Where a replica stands, for status pages and metrics.
+ *
+ * @param networkHeight a certified height that at least one honest peer has reached
+ * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
+ *     sign if they needed it
+ * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
+ */
+public record Progress(
+        long epoch,
+        long round,
+        long decidedRound,
+        long certifiedHeight,
+        long networkHeight,
+        int peersConnected,
+        int eventsHeld,
+        int eventsWaiting,
+        long outboxBytes,
+        boolean isSeated,
+        boolean isCurrent,
+        Optional<String> waitingFor) {}

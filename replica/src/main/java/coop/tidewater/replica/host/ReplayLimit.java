@@ -1,0 +1,22 @@
+package coop.tidewater.replica.host;
+
+import coop.tidewater.protocol.block.BlockHeader;
+
+/**
+ * When a node stops following blocks and takes a snapshot instead.
+ *
+ * @param actions it does if that skips more actions than this
+ * @param blocks or more blocks than this
+ * @param stuckMillis or if peers have been ahead this long, and none has given it the next block
+ */
+public record ReplayLimit(long actions, long blocks, int stuckMillis) {
+    /** A million actions are 140 MB of blocks, which is about the whole hot state of 2 million members. */
+    public static final ReplayLimit STANDARD = new ReplayLimit(1 << 20, 8192, 10_000);
+
+    /** An archive wants every block, and leaves a gap only if it can get them from nobody. */
+    public static final ReplayLimit ARCHIVE = new ReplayLimit(Long.MAX_VALUE, Long.MAX_VALUE, 120_000);
+
+    public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {
+        return snapshot.position() - own.position() > actions || snapshot.height() - own.height() > blocks;
+    }
+}

@@ -1,0 +1,29 @@
+package coop.tidewater.replica.host;
+
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+
+/**
+ * What a node finds on its disk.
+ *
+ * @param self the id of this node's seat
+ * @param certified the ledger's newest certified block, or the genesis
+ * @param roster the roster of the block after that one
+ * @param hasState whether the ledger holds the state of that block. If not, it must come from a snapshot
+ * @param logged the whole event log, synced, in the order written; this node's newest event is never trimmed from it
+ * @param diskIsOriginal the folder was made when the network was founded, or it holds an event of this node's own; and
+ *     it was neither found damaged nor declared restored since. Only such a disk may restart a network that stands still
+ * @param seed of every random choice
+ */
+public record Start(
+        Hash network,
+        int self,
+        BlockHeader certified,
+        Roster roster,
+        boolean hasState,
+        List<Event> logged,
+        boolean diskIsOriginal,
+        long seed) {}

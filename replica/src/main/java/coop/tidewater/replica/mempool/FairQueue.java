@@ -1,0 +1,128 @@
+package coop.tidewater.replica.mempool;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Hierarchical weighted fair queueing. Items wait in lines, oldest first, and each line lies at the end of a path of
+ * {@link FairShare}s. At every step the share that has been {@linkplain #charge charged} least for its weight goes next, so a
+ * share that asks for little never waits for the others' backlog, and what one leaves goes to whoever wants it.
+ *
+ * <p>A cost may be charged after the work, when it is known. A share is remembered for as long as it waits or is in debt.
+ */
+public final class FairQueue<T> {
+    private static final Comparator<Node<?>> LEAST_SERVED =
+            Comparator.<Node<?>>comparingDouble(node -> node.served).thenComparingLong(node -> node.arrival);
+
+    private static final class Node<T> {
+        final FairShare share;
+        final long arrival;
+        final Map<Object, Node<T>> children = new HashMap<>(2);
+        final TreeSet<Node<T>> order = new TreeSet<>(LEAST_SERVED);
+        final ArrayDeque<T> line = new ArrayDeque<>(1);
+
+        /** Cost by weight, on its parent's virtual clock. */
+        double served;
+
+        /** What the least served of its waiting children has had. Newcomers start just before that. */
+        double clock;
+
+        double childrenWeight;
+        int size;
+        boolean isNew = true;
+
+        Node(FairShare share, double served, long arrival) {
+            this.share = share;
+            this.served = served;
+            this.arrival = arrival;
+        }
+    }
+
+    private final Node<T> root = new Node<>(FairShare.equal(this), 0, 0);
+    private long arrivals;
+
+    public boolean isEmpty() {
+        return root.size == 0;
+    }
+
+    public int size() {
+        return root.size;
+    }
+
+    /** All paths in one queue must be equally long. */
+    public void add(List<FairShare> path, T item) {
+        Node<T> node = root;
+        node.size++;
+        for (FairShare share : path) {
+            node = child(node, share);
+            node.size++;
+        }
+        node.line.addLast(item);
+    }
+
+    /** Takes the next item from a queue that is not empty. The caller is to charge its path. */
+    public T remove() {
+        Node<T> node = root;
+        node.size--;
+        while (node.line.isEmpty()) {
+            node = nextChild(node);
+            node.size--;
+        }
+        return node.line.removeFirst();
+    }
+
+    public void charge(List<FairShare> path, double cost) {
+        Node<T> node = root;
+        for (FairShare share : path) {
+            Node<T> child = child(node, share);
+            node.order.remove(child);
+            child.served += cost / child.share.weight();
+            node.order.add(child);
+            // Without this an endless supply of newcomers would stop the clock, and starve all who came before.
+            node.clock += child.isNew ? cost / node.childrenWeight : 0;
+            child.isNew = false;
+            node = child;
+        }
+    }
+
+    /** Shows the oldest item of every line. */
+    public void forEachHead(Consumer<T> visitor) {
+        forEachHead(root, visitor);
+    }
+
+    private void forEachHead(Node<T> node, Consumer<T> visitor) {
+        if (!node.line.isEmpty()) {
+            visitor.accept(node.line.getFirst());
+        } else if (node.size > 0) {
+            node.order.forEach(child -> forEachHead(child, visitor));
+        }
+    }
+
+    private Node<T> child(Node<T> parent, FairShare share) {
+        Node<T> child = parent.children.get(share.key());
+        if (child == null) {
+            child = new Node<>(share, Math.nextDown(parent.clock), ++arrivals);
+            parent.children.put(share.key(), child);
+            parent.order.add(child);
+            parent.childrenWeight += share.weight();
+        }
+        return child;
+    }
+
+    /** A share whose turn comes while it has nothing waiting owes nothing, and is forgotten. */
+    private Node<T> nextChild(Node<T> parent) {
+        while (parent.order.first().size == 0) {
+            Node<T> idle = parent.order.removeFirst();
+            parent.children.remove(idle.share.key());
+            parent.childrenWeight -= idle.share.weight();
+        }
+        Node<T> next = parent.order.first();
+        parent.clock = Math.max(parent.clock, next.served);
+        return next;
+    }
+}

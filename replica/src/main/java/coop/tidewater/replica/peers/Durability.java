@@ -1,0 +1,28 @@
+package coop.tidewater.replica.peers;
+
+import coop.tidewater.replica.Effects;
+
+/** Tells whether the event log is on disk up to some earlier moment. */
+public final class Durability {
+    private final Effects effects;
+    private long requestedMark;
+    private long syncedMark;
+
+    public Durability(Effects effects) {
+        this.effects = effects;
+    }
+
+    /** Starts a sync of all that has been logged, and returns the mark to ask {@link #covers} about. */
+    public long sync() {
+        effects.sync(++requestedMark);
+        return requestedMark;
+    }
+
+    public void synced(long mark) {
+        syncedMark = Math.max(syncedMark, mark);
+    }
+
+    public boolean covers(long mark) {
+        return mark <= syncedMark;
+    }
+}

@@ -1,0 +1,116 @@
+package coop.tidewater.replica.sync;
+
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to skip the missed blocks for a snapshot, and for which.
+ *
+ * <p>A restoration gives up the present state, so it begins only for a block that is certified and that more peers offer
+ * than can be lying. One of them is honest and has that state, so liars can neither lead a node to a snapshot that
+ * nobody serves, nor get all the honest nodes to give up theirs.
+ */
+public final class SnapshotSync {
+    private static final int SURVEY_MILLIS = 100;
+
+    private final Context context;
+    private final Certifier certifier;
+    private final Offers offers;
+    private final EpochChain succession;
+    private @Nullable BlockHeader target;
+    private long surveyedMillis = Long.MIN_VALUE / 2;
+    private long stuckHeight;
+    /** Counted in surveys and not by the clock, so that time spent paused is not held against the peers. */
+    private long stuckMillis;
+
+    public SnapshotSync(Context context, Certifier certifier) {
+        this.context = context;
+        this.certifier = certifier;
+        this.offers = new Offers(context);
+        this.succession = new EpochChain(context, certifier);
+    }
+
+    public void receive(int peer, Message.Offer offer) {
+        offers.receive(peer, offer);
+    }
+
+    public void receive(Message.Epochs epochs) {
+        succession.receive(epochs);
+    }
+
+    public void tick() {
+        if (context.nowMillis() - surveyedMillis < SURVEY_MILLIS) {
+            return;
+        }
+        surveyedMillis = context.nowMillis();
+        long lagBlocks = context.peers().honestHeight() - certifier.certified().height();
+        stuckMillis = lagBlocks > 0 && stuckHeight == certifier.certified().height() ? stuckMillis + SURVEY_MILLIS : 0;
+        stuckHeight = certifier.certified().height();
+        if (certifier.isSuspended() || isStuck() || lagBlocks > Peers.MAX_CURRENT_LAG_BLOCKS) {
+            offers.refresh();
+            List<Anchor> words = offers.newestShared(certifier.roster());
+            if (!words.isEmpty()
+                    && isWorthIt(words.getFirst().header())
+                    && succession.reaches(words.getFirst().header())) {
+                words.stream()
+                        .distinct()
+                        .filter(succession::certifies)
+                        .findFirst()
+                        .ifPresent(this::begin);
+            }
+        }
+    }
+
+    private boolean isStuck() {
+        return stuckMillis >= context.settings().replayLimit().stuckMillis();
+    }
+
+    private boolean isWorthIt(BlockHeader snapshot) {
+        BlockHeader own = certifier.certified();
+        if (target != null) {
+            // Chasing the newest would never end at the peak, when every piece changes between two snapshots.
+            return snapshot.height() > target.height() && !offers.isStillShared(target, certifier.roster());
+        }
+        if (certifier.isSuspended()) {
+            return snapshot.height() >= own.height();
+        }
+        return snapshot.height() > own.height()
+                && (isStuck() || context.settings().replayLimit().isExceededBetween(own, snapshot));
+    }
+
+    private void begin(Anchor snapshot) {
+        context.counters().add(target == null ? Mark.SNAPSHOTS_BEGUN : Mark.SNAPSHOTS_REPLACED);
+        target = snapshot.header();
+        certifier.suspend();
+        context.effects().restore(snapshot, succession.leadingTo(snapshot.header()));
+    }
+
+    /** News of an earlier target is passed over: the ledger has been told to give that state up again. */
+    public void restored(BlockHeader snapshot, Applied head) {
+        if (snapshot.equals(target)) {
+            context.counters().add(Mark.SNAPSHOTS_RESTORED);
+            target = null;
+            stuckMillis = 0;
+            certifier.resumeAt(head.header(), head.nextRoster());
+        }
+    }
+
+    public Optional<String> waitingFor() {
+        if (target != null) {
+            return Optional.of("the snapshot at block " + target.height());
+        }
+        return certifier.isSuspended()
+                ? Optional.of((certifier.roster().tolerated() + 1)
+                        + " peers to offer one snapshot, since its disk holds no whole state")
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,196 @@
+package coop.tidewater.replica.wire;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.DrawTicket;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventHeader;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event as it travels. A <em>bare</em> sketch names its parents by slot alone, with one fingerprint over their
+ * hashes, and the receiver fills the hashes in from its own graph. A <em>whole</em> one spells them out, for when a
+ * fork or pruning defeats that. Either way the signature covers every byte, so a relay can alter nothing.
+ */
+public final class CompactEvent implements Message {
+    private final EventRef ref;
+    private final SignedHeader signed;
+    private final long[] parentSlots;
+    private final Hash fingerprint;
+    private final Payload payload;
+    private final boolean isWhole;
+
+    /** The event, where known. Simulated nodes share one sketch, and with it the work of completing it. */
+    private final @Nullable Event event;
+
+    /** Set, if at all, before the sketch is handed to the replica's thread. */
+    private @Nullable PublicKey checkedKey;
+
+    private CompactEvent(
+            EventRef ref,
+            SignedHeader signed,
+            long[] parentSlots,
+            Hash fingerprint,
+            Payload payload,
+            boolean isWhole,
+            @Nullable Event event) {
+        this.ref = ref;
+        this.signed = signed;
+        this.parentSlots = parentSlots;
+        this.fingerprint = fingerprint;
+        this.payload = payload;
+        this.isWhole = isWhole;
+        this.event = event;
+    }
+
+    public static CompactEvent bare(Event event) {
+        return of(event, false);
+    }
+
+    public static CompactEvent whole(Event event) {
+        return of(event, true);
+    }
+
+    private static CompactEvent of(Event event, boolean isWhole) {
+        long[] slots = Event.slotsOf(event.parents());
+        Hash fingerprint = Event.fingerprintOf(event.parents());
+        return new CompactEvent(event.ref(), event.signedHeader(), slots, fingerprint, event.payload(), isWhole, event);
+    }
+
+    /** Spares the replica's one thread the check that it would make of this signature, if this is the creator's key. */
+    public void checkAhead(PublicKey key) {
+        checkedKey = key.verifies(ref.hash().bytes(), signed.signature()) ? key : null;
+    }
+
+    public boolean isKnownToBeSignedBy(PublicKey key) {
+        return key.equals(checkedKey);
+    }
+
+    public EventRef ref() {
+        return ref;
+    }
+
+    public SignedHeader signed() {
+        return signed;
+    }
+
+    public long epoch() {
+        return signed.header().epoch();
+    }
+
+    public Payload payload() {
+        return payload;
+    }
+
+    public int parentCount() {
+        return parentSlots.length;
+    }
+
+    public long parentSlot(int parent) {
+        return parentSlots[parent];
+    }
+
+    /** The event, if the sketch came whole. */
+    public @Nullable Event wholeEvent() {
+        return isWhole ? event : null;
+    }
+
+    /** The event, if these are the parents that its creator signed. */
+    public @Nullable Event complete(EventRef[] parents) {
+        if (event != null) {
+            return isSame(event.parents(), parents) ? event : null;
+        }
+        List<EventRef> list = List.of(parents);
+        return Event.fingerprintOf(list).equals(fingerprint)
+                ? new Event(ref, signed.header(), signed.signature(), list, payload)
+                : null;
+    }
+
+    /** The event, if the first that the graph holds in each parent's slot is the one that its creator signed. */
+    public Optional<Event> completedFrom(Hashgraph graph) {
+        var parents = new EventRef[parentSlots.length];
+        for (int i = 0; i < parents.length; i++) {
+            Event parent = graph.first(parentSlots[i]);
+            if (parent == null) {
+                return Optional.empty();
+            }
+            parents[i] = parent.ref();
+        }
+        return Optional.ofNullable(complete(parents));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.
+    private static boolean isSame(List<EventRef> these, EventRef[] those) {
+        for (int i = 0; i < those.length; i++) {
+            EventRef parent = these.get(i);
+            if (parent != those[i] && !parent.equals(those[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        EventHeader header = signed.header();
+        header.slot().encode(out.octet(isWhole ? WHOLE_EVENT : BARE_EVENT).varint(header.epoch()));
+        DrawTicket.encodeOptional(header.ticket(), out.varint(header.timeMillis()));
+        signed.signature().encode(out);
+        payload.encode(out);
+        SlotCodec.encode(parentSlots, ref.round(), out);
+        Event whole = wholeEvent();
+        if (whole == null) {
+            fingerprint.encode(out);
+        } else {
+            whole.parents().forEach(parent -> parent.hash().encode(out));
+        }
+    }
+
+    static CompactEvent decode(Decoder in, Hash network, boolean isWhole) {
+        long epoch = in.varint();
+        Slot slot = Slot.decode(in);
+        long timeMillis = in.varint();
+        Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
+        Signature signature = Signature.decode(in);
+        Payload payload = Payload.decode(in);
+        long[] slots = selfParentFirst(SlotCodec.decode(in, slot.round()), slot.creator());
+        if (isWhole) {
+            List<EventRef> parents = Arrays.stream(slots)
+                    .mapToObj(parent -> new EventRef(parent, Hash.decode(in)))
+                    .toList();
+            return whole(Event.create(network, epoch, slot, parents, timeMillis, ticket, payload, hash -> signature));
+        }
+        Hash fingerprint = Hash.decode(in);
+        var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, ticket, payload.hash());
+        var ref = new EventRef(slot, header.hash(network));
+        return new CompactEvent(ref, new SignedHeader(header, signature), slots, fingerprint, payload, false, null);
+    }
+
+    private static long[] selfParentFirst(long[] byCreator, int creator) {
+        for (int i = 0; i < byCreator.length; i++) {
+            long slot = byCreator[i];
+            if (Slot.creatorOf(slot) == creator) {
+                System.arraycopy(byCreator, 0, byCreator, 1, i);
+                byCreator[0] = slot;
+                break;
+            }
+        }
+        return byCreator;
+    }
+
+    @Override
+    public String toString() {
+        return (isWhole ? "whole " : "bare ") + ref;
+    }
+}

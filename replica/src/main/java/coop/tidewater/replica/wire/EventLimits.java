@@ -1,0 +1,41 @@
+package coop.tidewater.replica.wire;
+
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+
+/** The rules of validity that an event can be held to by itself. They are the same on every node. */
+public final class EventLimits {
+    /** A creator's first events of a round may carry payload, and need no other reason. Later ones must help the round. */
+    public static final int FREE_EVENTS_PER_ROUND = 24;
+
+    private static final int MIN_PAYLOAD_BYTES = 32 << 10;
+    private static final int ALL_PAYLOADS_BYTES = 4 << 20;
+
+    private EventLimits() {}
+
+    public static int maxPayloadBytes(int rosterSize) {
+        return Math.clamp(ALL_PAYLOADS_BYTES / rosterSize, MIN_PAYLOAD_BYTES, Payload.MAX_BYTES);
+    }
+
+    /** Enough for an honest creator that hears of each witness, of this round and the last, one at a time. */
+    public static int maxIndex(int rosterSize) {
+        return Math.min(Slot.MAX_INDEX, FREE_EVENTS_PER_ROUND + 2 * rosterSize);
+    }
+
+    /** The encoding itself allows only one parent for each creator, in order, and none of a higher round. */
+    public static boolean allow(CompactEvent sketch, int rosterSize) {
+        EventRef ref = sketch.ref();
+        int parents = sketch.parentCount();
+        boolean hasSelfParent = parents > 0 && Slot.creatorOf(sketch.parentSlot(0)) == ref.creator();
+        boolean continuesItsChain = ref.index() == 0
+                ? !hasSelfParent || Slot.roundOf(sketch.parentSlot(0)) < ref.round()
+                : hasSelfParent && sketch.parentSlot(0) == ref.packedSlot() - 1;
+        return continuesItsChain
+                && ref.creator() < rosterSize
+                && (parents == 0 || Slot.creatorOf(sketch.parentSlot(parents - 1)) < rosterSize)
+                && ref.index() <= maxIndex(rosterSize)
+                && sketch.payload().sizeBytes()
+                        <= (ref.index() < FREE_EVENTS_PER_ROUND ? maxPayloadBytes(rosterSize) : 0);
+    }
+}

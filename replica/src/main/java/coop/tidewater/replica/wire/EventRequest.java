@@ -1,0 +1,90 @@
+package coop.tidewater.replica.wire;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/** An event that a node asks a peer for. */
+public record EventRequest(Kind kind, long packedSlot, Hash hash) {
+    public enum Kind {
+        /** Whatever is in this slot, bare. */
+        ANY,
+        /** The event with this hash, whole. */
+        EXACTLY,
+        /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
+        OTHER_THAN,
+        /** The next events of this slot's creator, bare, as they come, for a short while. See {@code Relays}. */
+        AFTER,
+        /** As {@link #EXACTLY}, and then the few events before it on its creator's branch, newest first. */
+        BRANCH;
+
+        private boolean hasHash() {
+            return this == EXACTLY || this == OTHER_THAN || this == BRANCH;
+        }
+    }
+
+    public static EventRequest any(long packedSlot) {
+        return new EventRequest(Kind.ANY, packedSlot, Hash.ZERO);
+    }
+
+    public static EventRequest exactly(EventRef ref) {
+        return new EventRequest(Kind.EXACTLY, ref.packedSlot(), ref.hash());
+    }
+
+    public static EventRequest otherThan(EventRef ref) {
+        return new EventRequest(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
+    }
+
+    public EventRequest withItsBranch() {
+        return new EventRequest(Kind.BRANCH, packedSlot, hash);
+    }
+
+    public boolean isExact() {
+        return kind == Kind.EXACTLY || kind == Kind.BRANCH;
+    }
+
+    public static EventRequest after(EventRef ref) {
+        return new EventRequest(Kind.AFTER, ref.packedSlot(), Hash.ZERO);
+    }
+
+    public boolean isMetBy(EventRef event) {
+        return event.packedSlot() == packedSlot
+                && (kind == Kind.ANY || event.hash().equals(hash) == (kind == Kind.EXACTLY));
+    }
+
+    public long round() {
+        return Slot.roundOf(packedSlot);
+    }
+
+    public EventRef ref() {
+        return new EventRef(packedSlot, hash);
+    }
+
+    static EventRequest decode(Decoder in) {
+        Kind kind = Kind.values()[in.varint(Kind.BRANCH.ordinal())];
+        return new EventRequest(kind, Slot.decode(in).packed(), kind.hasHash() ? Hash.decode(in) : Hash.ZERO);
+    }
+
+    void encode(Encoder out) {
+        Slot.unpack(packedSlot).encode(out.varint(kind.ordinal()));
+        if (kind.hasHash()) {
+            hash.encode(out);
+        }
+    }
+
+    /** Spelled out because a record's own would hash the enum's address, and a simulation must repeat exactly. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(packedSlot * 0x9E3779B97F4A7C15L + hash.first());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof EventRequest want
+                && kind == want.kind
+                && packedSlot == want.packedSlot
+                && hash.equals(want.hash);
+    }
+}

@@ -1,0 +1,106 @@
+package coop.tidewater.replica.mempool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final int BUDGET_BYTES = 8 << 20;
+    private static final int PAYMENT_BYTES = 110;
+    private static final int POST_BYTES = 16 << 10;
+
+    private final Backlog backlog = new Backlog(BUDGET_BYTES);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowMillis;
+
+    @Test
+    void aMemberWhoFloodsPostsIsTheOnlyOneRefusedAndDelaysNobody() {
+        int taken = 0;
+        while (offer(action(1, 0, POST_BYTES, false)) == Submission.TAKEN) {
+            taken++;
+        }
+        assertThat(taken * POST_BYTES).isLessThan(BUDGET_BYTES / 2);
+        assertThat(offer(action(1, 0, PAYMENT_BYTES, false))).isEqualTo(Submission.OVER_SHARE);
+
+        IntStream.range(2, 22).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
+
+        assertThat(accountsOfNext(21)).containsOnlyOnce(1L);
+    }
+
+    @Test
+    void aCoopThatFloodsFromManyAccountsLeavesRoomAndTurnsForOthers() {
+        long account = 100;
+        while (offer(action(account++, 1, PAYMENT_BYTES, false)) == Submission.TAKEN) {}
+
+        assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.TAKEN);
+        assertThat(accountsOfNext(4)).contains(1L).containsSubsequence(100L, 101L, 102L);
+    }
+
+    @Test
+    void aLateLineRefusesCopiesAndBrakesItsBulkSenderAlone() {
+        IntStream.range(0, 100).forEach(_ -> offer(action(1, 0, PAYMENT_BYTES, false)));
+        accountsOfNext(50);
+        backlog.review(1_000, 0);
+
+        assertThat(refusedOf(2_000, 1, false)).isBetween(1L, 30L);
+        assertThat(refusedOf(2_000, 1, true)).isEqualTo(2_000);
+        assertThat(refusedOf(2_000, 2, false)).isZero();
+        assertThat(refusedOf(2_000, 2, true)).isZero();
+    }
+
+    @Test
+    void actionsLeaveNoFasterThanTheLedgerAppliesThem() {
+        IntStream.range(0, 4_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
+
+        assertThat(leaveInASecond(800)).isBetween(1, 100);
+        assertThat(leaveInASecond(0) + leaveInASecond(0)).isGreaterThan(3_900);
+    }
+
+    private int leaveInASecond(long unappliedMillis) {
+        int count = 0;
+        for (long endMillis = nowMillis + 1_000; nowMillis < endMillis; nowMillis += 10) {
+            backlog.review(nowMillis, unappliedMillis);
+            for (; backlog.hasDue(nowMillis); count++) {
+                backlog.settled(backlog.remove(new SeenCache()).action, nowMillis);
+            }
+        }
+        return count;
+    }
+
+    private long refusedOf(int count, long account, boolean isRepeat) {
+        return Stream.generate(() -> action(account, 0, PAYMENT_BYTES, isRepeat))
+                .limit(count)
+                .filter(action -> backlog.admission().judge(action) != Submission.TAKEN)
+                .count();
+    }
+
+    private List<Long> accountsOfNext(int count) {
+        var accounts = new ArrayList<Long>();
+        while (accounts.size() < count) {
+            accounts.add(backlog.remove(new SeenCache()).action.account());
+        }
+        return accounts;
+    }
+
+    private Submission offer(IncomingAction action) {
+        Submission verdict = backlog.admission().judge(action);
+        if (verdict == Submission.TAKEN) {
+            backlog.add(action, nowMillis);
+            backlog.review(nowMillis, 0);
+        }
+        return verdict;
+    }
+
+    private IncomingAction action(long account, int coop, int bytes, boolean isRepeat) {
+        byte[] content = new byte[bytes];
+        random.nextBytes(content);
+        return new IncomingAction(new Item(content), account, coop, 1, isRepeat);
+    }
+}
