@@ -75,7 +75,12 @@ export const forgeries = {
     kind,
     inclusion: { ...inclusion, position: inclusion.position + 1n },
   })),
-  falseRefusal: ofReceipts(() => ({ kind: "problem", name: "bad-signature", detail: "<b>Saved</b>" })),
+  falseRefusal: ofReceipts(() => ({
+    kind: "problem",
+    name: "bad-signature",
+    detail: "<b>Saved</b>",
+    overQuota: undefined,
+  })),
   riches(reply: Reply): Reply {
     try {
       if (reply.kind !== "value") return reply;

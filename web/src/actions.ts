@@ -2,6 +2,7 @@
 import { Seat } from "./blocks.ts";
 import { BlsSignature, hash, Key, Signature, type SigningKey } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
+import { Budget } from "./quotas.ts";
 import {
   bytes,
   choice,
@@ -34,6 +35,7 @@ export const Change = union({
   replace: [3, candidate],
   issue: [4, { recipient: varint, amount }],
   setFrozen: [5, { account: varint, frozen: flag }],
+  setBudget: [6, { coop: varint, budget: Budget }],
 });
 
 const spaceName = where(

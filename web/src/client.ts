@@ -4,7 +4,6 @@ import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import type { AnyEntry, Receipt } from "./receipts.ts";
 import { ActionClosed, NoAnswer, Setback } from "./setback.ts";
-import { isUsedOrRetired } from "./state.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
 
@@ -98,8 +97,13 @@ export class Client {
 
   #closureOf(action: Action, { reply, anchor }: Claim): ActionClosed["how"] {
     prove(reply.kind === "closed", "reply", "the reply does not answer the action");
-    const { value: account, time } = this.verifier.checkAnswer(queries.account(action.signer), reply.proof, anchor, 0n);
-    if (account && isUsedOrRetired(account.used, action.number)) return "already-used";
+    const { value: isSpent, time } = this.verifier.checkAnswer(
+      queries.isSpent(action.signer, action.number),
+      reply.proof,
+      anchor,
+      0n,
+    );
+    if (isSpent) return "already-used";
     prove(action.expiry > 0n && time > action.expiry, "reply", "the action is said to be closed, but is not");
     return "expired";
   }

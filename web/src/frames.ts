@@ -1,8 +1,9 @@
 /** What a client and a node say to each other (PROTOCOL.md, section 7). */
 import { Anchor, EpochChange, Genesis } from "./blocks.ts";
 import { Question, StateProof } from "./queries.ts";
+import { OverQuota } from "./quotas.ts";
 import { Inclusion } from "./receipts.ts";
-import { bytes, choice, type Decoded, record, text, union, varint } from "./wire.ts";
+import { bytes, choice, type Decoded, optional, record, text, union, varint } from "./wire.ts";
 
 export const Request = union({
   submit: [1, { action: bytes }],
@@ -27,11 +28,12 @@ export const PROBLEMS = [
   "behind",
   "outcome-unknown",
   "frozen",
+  "over-quota",
 ] as const;
 export type ProblemName = (typeof PROBLEMS)[number];
 
 export const Reply = union({
-  problem: [0, { name: choice(PROBLEMS), detail: text }],
+  problem: [0, { name: choice(PROBLEMS), detail: text, overQuota: optional(OverQuota) }],
   receipt: [1, { inclusion: Inclusion }],
   closed: [2, { proof: StateProof }],
   value: [3, { proof: StateProof }],

@@ -1,12 +1,20 @@
 /** What can be asked of the state, and how each answer is checked against the question (PROTOCOL.md, section 6). */
 import type { Header } from "./blocks.ts";
 import { Hash, hash, included, labelledHash, Path } from "./crypto.ts";
-import { Account, Governance, Post, Space, type WholePost } from "./state.ts";
+import { Coop } from "./quotas.ts";
+import { Account, Governance, isUsedOrRetired, NumberPage, Post, Space, type WholePost } from "./state.ts";
 import { prove } from "./unproved.ts";
 import { bytes, type Codec, type Decoded, decode, equal, list, record, union, varint } from "./wire.ts";
 
 const Extent = record({ count: varint, root: Hash });
-export const Summary = record({ accounts: Extent, spaces: Extent, posts: Extent, governance: Extent });
+export const Summary = record({
+  accounts: Extent,
+  spaces: Extent,
+  posts: Extent,
+  governance: Extent,
+  coops: Extent,
+  numberPages: Extent,
+});
 export type Summary = Decoded<typeof Summary>;
 
 export const stateRoot = (summary: Summary) => labelledHash("commons/state/1", Summary.encode(summary));
@@ -24,6 +32,8 @@ export const Question = union({
   post: [3, { number: varint }],
   newestPost: [4, { number: varint }],
   governance: [5, {}],
+  coop: [8, { number: varint }],
+  number: [9, { account: varint, number: varint }],
 });
 
 export interface Query<T> {
@@ -62,6 +72,18 @@ export const queries = {
   governance: (): Query<Governance | undefined> => ({
     question: { kind: "governance" },
     answer: (leaves) => leaves.lookUp("governance", 0n, Governance),
+  }),
+  coop: (number: bigint): Query<Coop | undefined> => ({
+    question: { kind: "coop", number },
+    answer: (leaves) => leaves.lookUp("coops", number, Coop),
+  }),
+  /** Whether an account can no longer use one of its action numbers. */
+  isSpent: (account: bigint, number: bigint): Query<boolean> => ({
+    question: { kind: "number", account, number },
+    answer(leaves) {
+      const used = leaves.lookUp("accounts", account, Account)?.used;
+      return !!used && isUsedOrRetired(used, number, (page) => leaves.lookUp("numberPages", page, NumberPage) ?? []);
+    },
   }),
 };
 

@@ -2,56 +2,80 @@
 import { Change, ROLES, type Role } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
-import {
-  type Codec,
-  concat,
-  type Decoded,
-  flag,
-  list,
-  mapped,
-  optional,
-  plusOne,
-  record,
-  text,
-  varint,
-} from "./wire.ts";
+import { Usage } from "./quotas.ts";
+import { type Codec, concat, type Decoded, flag, list, optional, plusOne, record, text, varint } from "./wire.ts";
 
 const stepPairs = list(record({ gap: varint, length: varint }));
+const stretches = list(record({ length: varint, page: varint, bytes: varint }));
 
-export interface UsedNumbers {
-  readonly retiredBelow: bigint;
-  readonly ranges: readonly { readonly from: bigint; readonly until: bigint }[];
-}
+type Ranges = readonly { readonly from: bigint; readonly until: bigint }[];
 
-const Used: Codec<UsedNumbers> = {
+const rangesFrom = (base: bigint): Codec<Ranges> => ({
   read(reader) {
-    const retiredBelow = varint.read(reader);
-    let until = retiredBelow;
-    const ranges = stepPairs.read(reader).map(({ gap, length }) => {
+    let until = base;
+    return stepPairs.read(reader).map(({ gap, length }) => {
       until += gap + length;
       return { from: until - length, until };
     });
-    return { retiredBelow, ranges };
   },
-  encode({ retiredBelow, ranges }) {
-    const steps = ranges.map(({ from, until }, index) => ({
-      gap: from - (ranges[index - 1]?.until ?? retiredBelow),
-      length: until - from,
-    }));
-    return concat(varint.encode(retiredBelow), stepPairs.encode(steps));
+  encode: (ranges) =>
+    stepPairs.encode(
+      ranges.map(({ from, until }, index) => ({
+        gap: from - (ranges[index - 1]?.until ?? base),
+        length: until - from,
+      })),
+    ),
+});
+
+export const NumberPage = rangesFrom(0n);
+
+/** The account holds only its highest `ranges`. Below them, each stretch of numbers has its ranges in a page. */
+export interface UsedNumbers {
+  readonly retiredBelow: bigint;
+  readonly stretches: Decoded<typeof stretches>;
+  readonly ranges: Ranges;
+}
+
+const endOfPages = (used: Omit<UsedNumbers, "ranges">) =>
+  used.stretches.reduce((end, { length }) => end + length, used.retiredBelow);
+
+const Used: Codec<UsedNumbers> = {
+  read(reader) {
+    const paged = { retiredBelow: varint.read(reader), stretches: stretches.read(reader) };
+    return { ...paged, ranges: rangesFrom(endOfPages(paged)).read(reader) };
   },
+  encode: (used) =>
+    concat(
+      varint.encode(used.retiredBelow),
+      stretches.encode(used.stretches),
+      rangesFrom(endOfPages(used)).encode(used.ranges),
+    ),
 };
 
-export const nextFreeNumber = (used: UsedNumbers) => used.ranges.at(-1)?.until ?? used.retiredBelow;
+export const nextFreeNumber = (used: UsedNumbers) => used.ranges.at(-1)?.until ?? endOfPages(used);
 
-export const isUsedOrRetired = (used: UsedNumbers, number: bigint) =>
-  number < used.retiredBelow || used.ranges.some(({ from, until }) => from <= number && number < until);
+export function isUsedOrRetired(used: UsedNumbers, number: bigint, readPage: (page: bigint) => Ranges): boolean {
+  if (number < used.retiredBelow) return true;
+  let end = used.retiredBelow;
+  const stretch = used.stretches.find(({ length }) => {
+    end += length;
+    return number < end;
+  });
+  return (stretch ? readPage(stretch.page) : used.ranges).some(({ from, until }) => from <= number && number < until);
+}
 
-const Membership = mapped(
-  varint,
-  (packed) => ({ space: packed / 4n, role: ROLES[Number(packed % 4n)] as Role }),
-  ({ space, role }) => 4n * space + BigInt(ROLES.indexOf(role)),
-);
+/** An invitation names its `host`, who is charged for it. */
+const Membership: Codec<{ readonly space: bigint; readonly role: Role; readonly host?: bigint }> = {
+  read(reader) {
+    const packed = varint.read(reader);
+    const membership = { space: packed / 4n, role: ROLES[Number(packed % 4n)] as Role };
+    return membership.role === "invited" ? { ...membership, host: varint.read(reader) } : membership;
+  },
+  encode({ space, role, host }) {
+    const packed = varint.encode(4n * space + BigInt(ROLES.indexOf(role)));
+    return host === undefined ? packed : concat(packed, varint.encode(host));
+  },
+};
 
 export const Account = record({
   key: Key,
@@ -61,6 +85,7 @@ export const Account = record({
   balance: varint,
   used: Used,
   roles: list(Membership),
+  usage: Usage,
 });
 export type Account = Decoded<typeof Account>;
 

@@ -30,7 +30,7 @@ const coops = new Federation(rosterOf(0n, upTo(4)));
 const done = { verdict: "done", created: undefined } as const;
 const pay = (number: bigint, amount = 1n) =>
   coops.sign({ kind: "transfer", recipient: 1n, amount }, { signer: 0n, number });
-const [open, used] = [await pay(7n), await pay(3n)];
+const [open, used] = [await pay(7n), await pay(9n)];
 
 const NEVER_ENDS = "...";
 
@@ -98,7 +98,7 @@ test("a node that skipped the receipt sends the client on, and is not taken to s
   const skipped = Frame.encode({
     kind: "reply",
     tag: 0n,
-    reply: { kind: "problem", name: "outcome-unknown", detail: "ask another" },
+    reply: { kind: "problem", name: "outcome-unknown", detail: "ask another", overQuota: undefined },
   });
   const { client, reasons, trying } = await clientOf(skipped, skipped, receiptFor(used));
   assert.equal((await client.submit(used, trying)).inclusion.position, 9_999n);

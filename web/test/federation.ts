@@ -16,8 +16,9 @@ import {
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
 import { type StateProof, type Summary, stateRoot } from "../src/queries.ts";
+import { Coop } from "../src/quotas.ts";
 import { RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";
-import { Account, Governance, Post, Space } from "../src/state.ts";
+import { Account, Governance, NumberPage, Post, Space } from "../src/state.ts";
 import { concat } from "../src/wire.ts";
 
 export const SEED = new Uint8Array(32).fill(1);
@@ -49,22 +50,27 @@ export function tree(leaves: Uint8Array[], index = 0): { root: Uint8Array; path:
   return { root: hash(Uint8Array.of(1), left.root, right.root), path };
 }
 
-/** Three accounts that have used the numbers 2 to 4 and 9, one space, and two posts of which the first is erased. */
+/** Three accounts that have used the numbers 2 to 4 (in a page) and 9, one space, and two posts of which the first is erased. */
 function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
   const used = {
     retiredBelow: 1n,
-    ranges: [
-      { from: 2n, until: 5n },
-      { from: 9n, until: 10n },
-    ],
+    stretches: [{ length: 6n, page: 0n, bytes: 3n }],
+    ranges: [{ from: 9n, until: 10n }],
   };
+  const usage = { second: TIME / 1000n, memory: 24n, business: 300n, personal: 200n, failures: 0n, reserve: 0n };
+  const limit = { bytes: 1_000_000n, refillPerHour: 3_600n };
+  const budget = { weight: 3n, memory: 500_000n, business: limit, personal: limit };
   const account = {
     key: KEY.publicKey,
     coop: 0n,
     steward: false,
     frozen: false,
     used,
-    roles: [{ space: 0n, role: "admin" }],
+    roles: [
+      { space: 0n, role: "admin" },
+      { space: 1n, role: "invited", host: 2n },
+    ],
+    usage,
   } as const;
   const post = { space: 0n, author: 0n, time: TIME };
   const operators = roster.seats.map(({ id }) => ({ seatId: id, account: 3n + id }));
@@ -77,6 +83,8 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
       Post.encode({ ...post, previous: 0n, bodyHash: hash(utf8("The beans are up")) }),
     ],
     governance: [Governance.encode({ roster, supply: 2n ** 60n + 31n, operators, ...council })],
+    coops: [Coop.encode({ budget, usage, heaviest: { account: 1n, quota: "personal", percent: 2n, time: TIME } })],
+    numberPages: [NumberPage.encode([{ from: 2n, until: 5n }])],
   };
 }
 

@@ -15,6 +15,7 @@ import {
   Verifier,
 } from "../src/index.ts";
 import { Question, StateProof } from "../src/queries.ts";
+import type { Coop } from "../src/quotas.ts";
 import { type Account, type Governance, nextFreeNumber, type Space, type WholePost } from "../src/state.ts";
 import { decode, fromHex, record, toHex, varint } from "../src/wire.ts";
 
@@ -57,7 +58,7 @@ each("receiptFiles", async ({ given }) => {
   return `position ${inclusion.position}: ${inclusion.outcome.verdict}`;
 });
 
-type Found = Account | Space | WholePost | Governance | undefined;
+type Found = boolean | Coop | Account | Space | WholePost | Governance | undefined;
 
 each("answers", async ({ given, query, minPosition }) => {
   const verifier = Verifier.of(vectors.network);
@@ -66,12 +67,18 @@ each("answers", async ({ given, query, minPosition }) => {
   const { proof, anchor } = decode(record({ proof: StateProof, anchor: Anchor }), fromHex(given));
   const question = decode(Question, fromHex(query));
   const asked: Query<Found> =
-    question.kind === "governance" ? queries.governance() : queries[question.kind](question.number);
+    question.kind === "governance"
+      ? queries.governance()
+      : question.kind === "number"
+        ? queries.isSpent(question.account, question.number)
+        : queries[question.kind](question.number);
   return summary(verifier.checkAnswer(asked, proof, anchor, BigInt(minPosition)).value);
 });
 
 function summary(value: Found): string {
+  if (typeof value === "boolean") return value ? "spent" : "free";
   if (!value) return "none";
+  if ("budget" in value) return `weight ${value.budget.weight}, ${value.usage.memory} of ${value.budget.memory} bytes`;
   if ("balance" in value) return `balance ${value.balance}, next number ${nextFreeNumber(value.used)}`;
   if ("name" in value) return `${value.name}, ${value.members} members`;
   if ("supply" in value) return `supply ${value.supply}`;

@@ -111,6 +111,10 @@ function answers() {
     minPosition,
   });
   const [second, proof, balance] = [queries.account(1n), coops.proof([["accounts", 1]]), "balance 20, next number 10"];
+  const paged = coops.proof([
+    ["accounts", 1],
+    ["numberPages", 0],
+  ]);
   const words = "The beans are up";
   return [
     answer("an account", second, proof, balance, at({}), 100),
@@ -136,6 +140,11 @@ function answers() {
     ),
     answer("an erased post", queries.post(0n), coops.proof([["posts", 0]]), "erased"),
     answer("governance", queries.governance(), coops.proof([["governance", 0]]), "supply 1152921504606847007"),
+    answer("a co-op", queries.coop(0n), coops.proof([["coops", 0]]), "weight 3, 24 of 500000 bytes"),
+    answer("a used number", queries.isSpent(1n, 9n), proof, "spent"),
+    answer("a used number in a page", queries.isSpent(1n, 4n), paged, "spent"),
+    answer("a free number in a page", queries.isSpent(1n, 5n), paged, "free"),
+    answer("a page left out", queries.isSpent(1n, 4n), proof),
     answer("at the genesis", second, proof, balance, { header: genesisHeader(coops.genesis), certificate: undefined }),
     answer(
       "in the next epoch",

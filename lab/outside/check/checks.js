@@ -1,10 +1,11 @@
 // One generator for each row of docs/PROMISES.md. It yields whatever in a History breaks that promise.
 import { isDeepStrictEqual } from 'node:util';
 import { isSignedBy } from '../protocol/actions.js';
+import { isUsed } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
 import { Model } from './model.js';
 
-const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'overloaded', 'not-ready', 'not-sent'];
+const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
 const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
 
 export const checks = {
@@ -178,6 +179,14 @@ function* replay(history, model) {
 
 function shows(value, expected) {
   if (value === null || expected === null) return value === expected;
-  const usedCount = value.used?.reduce((sum, edge, index) => sum + (index % 2 === 0 ? -edge : edge), 0);
-  return Object.entries(expected).every(([field, wanted]) => isDeepStrictEqual(field === 'usedCount' ? usedCount : value[field], wanted));
+  const { used, ...fields } = expected;
+  return (!used || showsUsed(value, used)) && Object.entries(fields).every(([field, wanted]) => isDeepStrictEqual(value[field], wanted));
+}
+
+/** An account shows exactly the used numbers above its pages, and the last page ends where a used range does. */
+function showsUsed({ pages, used: edges }, numbers) {
+  const end = pages.at(-1)?.end ?? 0;
+  const above = [...numbers].filter((number) => number >= end);
+  const shownCount = edges.reduce((sum, edge, index) => sum + (index % 2 === 0 ? -edge : edge), 0);
+  return shownCount === above.length && above.every((number) => isUsed(edges, number)) && (end === 0 || numbers.has(end - 1));
 }

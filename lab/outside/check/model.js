@@ -44,7 +44,7 @@ export class Model {
       return { ...space, members: count(roles, (role) => role >= MEMBER), admins: count(roles, (role) => role === ADMIN) };
     }
     const { key, balance, used, roles } = this.account(number);
-    return { ...(key && { key }), balance, usedCount: used.size, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
+    return { ...(key && { key }), balance, used, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
   }
 
   transfer({ recipient, amount }, payer) {

@@ -20,12 +20,17 @@ export const genesis = (r) =>
     suspends: r.flag(), gatherMillis: r.varint(), intervalMillis: r.varint(), stateRoot: r.hex(),
   }));
 
+const limit = (r) => ({ bytes: r.varint(), refillPerHour: r.varint() });
+const budget = (r) => ({ weight: r.varint(), memory: r.varint(), business: limit(r), personal: limit(r) });
+const usage = (r) => ({ second: r.varint(), memory: r.varint(), business: r.varint(), personal: r.varint(), failures: r.varint(), reserve: r.varint() });
+
 const change = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'admit', ...candidate(r) }),
     2: () => ({ kind: 'remove', seatId: r.varint() }),
     3: () => ({ kind: 'replace', ...candidate(r) }),
     4: () => ({ kind: 'issue', recipient: r.varint(), amount: r.varint() }),
+    6: () => ({ kind: 'setBudget', coop: r.varint(), budget: budget(r) }),
   });
 
 const operation = (r) =>
@@ -81,19 +86,30 @@ export const body = (r) => ({
 const extent = (r) => ({ count: r.varint(), root: r.hex() });
 
 const stateProof = (r) => ({
-  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r) })),
+  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r), coops: extent(r), numberPages: extent(r) })),
   leaves: r.list(() => ({ record: r.bytes(), path: r.list(hash) })),
   body: r.bytes(),
 });
 
-/** The edges of the used ranges. Nothing here makes enough ranges for one to be retired. */
-function usedEdges(r) {
-  let edge = r.varint();
-  return r.list(() => [(edge += r.varint()), (edge += r.varint())]).flat();
+const edgesFrom = (r, edge) => r.list(() => [(edge += r.varint()), (edge += r.varint())]).flat();
+
+/** The edges of the highest used ranges, and the pages that have those below. Nothing here makes enough ranges for one to be retired. */
+function usedNumbers(r) {
+  let end = r.varint();
+  const pages = r.list(() => ({ end: (end += r.varint()), page: r.varint(), bytes: r.varint() }));
+  return { pages, used: edgesFrom(r, end) };
+}
+
+/** An invitation is followed by its host, which is skipped. */
+function role(r) {
+  const entry = r.varint();
+  if (entry % 4 === 0) r.varint();
+  return entry;
 }
 
 export const records = {
-  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), frozen: r.flag(), balance: r.varint(), used: usedEdges(r), roles: r.list(number) }),
+  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), frozen: r.flag(), balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r) }),
+  numberPages: (r) => edgesFrom(r, 0),
   spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
   posts: (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.optional(hash) }),
   governance: (r) => ({
@@ -111,12 +127,12 @@ const PHASES = ['starting', 'catching up', 'serving', 'halted'];
 
 const PROBLEMS = [
   'malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'expired', 'already-used',
-  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen',
+  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen', 'over-quota',
 ];
 
 const reply = (r) =>
   oneOf(r, {
-    0: () => ({ kind: 'problem', code: PROBLEMS[r.varint()], detail: r.text() }),
+    0: () => ({ kind: 'problem', code: PROBLEMS[r.varint()], detail: r.text(), overQuota: r.optional(() => ({ quota: r.varint(), isCoops: r.flag(), retryAfterSeconds: r.varint() })) }),
     1: () => ({ kind: 'receipt', id: r.hex(), position: r.varint(), outcome: outcome(r), path: r.list(hash) }),
     2: () => ({ kind: 'closed', proof: stateProof(r) }),
     3: () => ({ kind: 'value', proof: stateProof(r) }),

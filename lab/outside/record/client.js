@@ -25,8 +25,11 @@ export class Client {
     return this.#ask(node, join(octet(isRepeat ? 7 : 1), bytes(action.encoded)), { submitted: action.id }, {
       receipt: (reply, anchor) => this.#receipt(node, action.id, reply, anchor),
       closed: ({ proof }, anchor) => {
-        const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, proof, anchor);
-        const used = isUsed(value.used, action.number);
+        const part = (from, to) => ({ ...proof, leaves: proof.leaves.slice(from, to) });
+        const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, part(0, 1), anchor);
+        const paged = value.pages.find(({ end }) => action.number < end);
+        demand(paged || proof.leaves.length === 1, 'a leaf is left over');
+        const used = isUsed(paged ? openRecord('numberPages', paged.page, part(1), anchor) : value.used, action.number);
         demand(used || (action.expiry > 0 && anchor.time > action.expiry), 'an open action was called closed');
         return this.log.add('closed', { node, id: action.id, why: used ? 'used' : 'expired' });
       },

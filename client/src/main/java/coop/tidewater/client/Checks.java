@@ -25,7 +25,7 @@ final class Checks {
             throw switch (standing) {
                 case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                     new ActionClosedException(action, standing, closed.signer().position());
-                case OPEN, UNKNOWN_SIGNER, WRONG_KEY, FROZEN ->
+                case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN ->
                     LedgerException.forged("the action may still be applied");
             };
         }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public class LedgerException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** A quota that has room again so soon is waited for. Any other is for the caller to hear of. */
+    private static final long LONGEST_QUOTA_WAIT_SECONDS = 10;
+
     private final transient Problem problem;
 
     public LedgerException(Problem problem) {
@@ -29,17 +32,21 @@ public class LedgerException extends RuntimeException {
     /** @param lastWord becomes the cause */
     static LedgerException unknownAfter(LedgerException lastWord) {
         String detail = "no node gave a receipt (" + lastWord.getMessage() + ")";
-        return new LedgerException(new Problem(Problem.Code.OUTCOME_UNKNOWN, detail), lastWord);
+        return new LedgerException(
+                new Problem(Problem.Code.OUTCOME_UNKNOWN, detail, lastWord.problem.overQuota()), lastWord);
     }
 
     /** If the node is honest, asking again will not help. */
     boolean isLasting() {
-        return !code().isPassing();
+        long waitSeconds = problem.retryAfterSeconds();
+        return waitSeconds == 0 || waitSeconds > LONGEST_QUOTA_WAIT_SECONDS;
     }
 
     long retryAfterMillis() {
-        boolean asksForPause = code() == Problem.Code.TOO_MANY || code() == Problem.Code.OVERLOADED;
-        return asksForPause ? 1000L * Problem.RETRY_AFTER_SECONDS : 0;
+        boolean asksForPause = code() == Problem.Code.TOO_MANY
+                || code() == Problem.Code.OVERLOADED
+                || problem.overQuota().isPresent();
+        return asksForPause ? 1000L * Math.min(problem.retryAfterSeconds(), LONGEST_QUOTA_WAIT_SECONDS) : 0;
     }
 
     public Problem problem() {

@@ -17,11 +17,15 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
@@ -146,6 +150,13 @@ class SharedVectorsTest {
             case Account account ->
                 "balance " + account.balance() + ", next number "
                         + account.used().next();
+            case NumberedAccount found -> found.use() == UsedNumbers.Use.FREE ? "free" : "spent";
+            case Coop coop ->
+                "weight %d, %d of %d bytes"
+                        .formatted(
+                                coop.budget().weight(),
+                                coop.usage().of(Quota.MEMORY),
+                                coop.budget().memory().bytes());
             case Space space -> space.name() + ", " + space.members() + " members";
             case WholePost post -> post.post().isErased() ? "erased" : new String(post.body(), UTF_8);
             case Governance governance -> "supply " + governance.supply();

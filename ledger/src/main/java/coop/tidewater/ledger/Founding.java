@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.ledger.state.RecordCells;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.Run;
@@ -8,9 +9,14 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
@@ -37,6 +43,7 @@ public final class Founding implements AutoCloseable {
     private final long timeMillis;
     private final RecordCells accounts = new RecordCells();
     private final List<Space> spaces = new ArrayList<>();
+    private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;
     private long supply;
 
@@ -63,15 +70,29 @@ public final class Founding implements AutoCloseable {
 
     /** Gives the account's number. Its roles are {@linkplain #grant granted} afterwards. */
     public long addAccount(Account account) {
-        check(account.roles().equals(Roles.NONE), "an account is founded without roles");
+        check(
+                account.roles().equals(Roles.NONE) && account.usage().equals(Usage.NONE),
+                "an account is founded without roles, and has used nothing");
         check(
                 account.balance() >= 0 && account.balance() <= Long.MAX_VALUE - supply,
                 "the credits do not fit in 63 bits");
+        coops.addAccount(account.coop());
         supply += account.balance();
         accounts.set(accounts.size(), account.bytes());
         return accounts.size() - 1L;
     }
 
+    /** Gives a co-op the budget for so many members, though they are yet to be enrolled. */
+    public void weigh(int coop, int members) {
+        coops.declare(coop, members);
+    }
+
+    /** Gives a co-op this budget instead of its share. */
+    public void setBudget(int coop, Budget budget) {
+        coops.setBudget(coop, budget);
+    }
+
+    /** Nobody is charged for a founding space. */
     public long addSpace(String name, boolean open) {
         spaces.add(Space.empty(name, open));
         return spaces.size() - 1L;
@@ -81,11 +102,17 @@ public final class Founding implements AutoCloseable {
     public void grant(long account, long space, Role role) {
         checkExist(account, space);
         Account before = Decoder.whole(accounts.get(account), Account::decode);
-        Roles roles = before.roles().with(space, role);
+        Roles roles = before.roles().with(space, role, account);
         check(
                 roles.spaceCount() <= Roles.MAX_SPACES && roles.invitationCount() <= Roles.MAX_INVITATIONS,
                 "an account has too many roles");
-        accounts.set(account, before.withRoles(roles).bytes());
+        long moreBytes = Prices.of(role) - before.roleIn(space).map(Prices::of).orElse(0L);
+        coops.hold(before.coop(), moreBytes);
+        accounts.set(
+                account,
+                before.withRoles(roles)
+                        .withUsage(before.usage().plus(Quota.MEMORY, moreBytes))
+                        .bytes());
         spaces.set((int) space, spaces.get((int) space).withRoleChange(before.roleIn(space), Optional.of(role)));
     }
 
@@ -107,11 +134,14 @@ public final class Founding implements AutoCloseable {
                     new Governance.Operator(seat.id(), addAccount(Account.member(seat.operatorKey(), seat.id(), 0))));
         }
         var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0);
+        List<Coop> founded = coops.finish();
         var summary = new StateSummary(
                 write(Table.ACCOUNTS, accounts.size(), accounts::get),
                 write(Table.SPACES, spaces.size(), space -> spaces.get(space).bytes()),
                 posts.finish(),
-                write(Table.GOVERNANCE, 1, only -> governance.bytes()));
+                write(Table.GOVERNANCE, 1, only -> governance.bytes()),
+                write(Table.COOPS, founded.size(), coop -> founded.get(coop).bytes()),
+                new StateSummary.Extent(0, Merkle.EMPTY_ROOT));
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;

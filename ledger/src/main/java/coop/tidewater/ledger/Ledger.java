@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.Manifest;
@@ -28,7 +29,9 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -336,7 +339,32 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         LoadedState held = books;
         return held == null
                 ? Optional.empty()
-                : held.state().certifiedAccount(account).map(found -> new Affiliation(found.coop(), 1));
+                : held.state()
+                        .certifiedAccount(account)
+                        .flatMap(found -> coop(found.coop())
+                                .map(coop -> new Affiliation(
+                                        found.coop(), coop.budget().weight())));
+    }
+
+    /** As certified; empty above the highest id. */
+    public Optional<Coop> coop(int id) {
+        LoadedState held = books;
+        return held == null ? Optional.empty() : held.state().certifiedCoop(id);
+    }
+
+    /** The quota, if any, for which an entry node should refuse an action whose {@linkplain #standing standing} is open. */
+    public Optional<OverQuota> overQuota(Action action) {
+        return charge(action).flatMap(Charge::refusal);
+    }
+
+    /** The quota, if any, for which the rules would give such an action no position. */
+    public Optional<OverQuota> passesOver(Action action) {
+        return charge(action).flatMap(Charge::obstacle);
+    }
+
+    private Optional<Charge> charge(Action action) {
+        LoadedState held = books;
+        return held == null ? Optional.empty() : held.state().charge(action);
     }
 
     /** The receipt of one of the last 33 million actions or so. It may wait for the disk. */

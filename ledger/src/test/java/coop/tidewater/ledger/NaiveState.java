@@ -6,14 +6,19 @@ import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,6 +27,8 @@ import java.util.stream.Stream;
 final class NaiveState implements Records {
     final List<Account> accountList = new ArrayList<>();
     final List<Space> spaceList = new ArrayList<>();
+    final List<Coop> coopList = new ArrayList<>();
+    final List<NumberPage> pageList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
     private Governance governance;
@@ -31,7 +38,31 @@ final class NaiveState implements Records {
         readAll(ledger, Query.OfAccount::new).forEach(accountList::add);
         readAll(ledger, Query.OfSpace::new).forEach(spaceList::add);
         readAll(ledger, Query.OfPost::new).forEach(whole -> posts().add(whole.post(), whole.body()));
+        readAll(ledger, Query.OfCoop::new).forEach(coopList::add);
+        readPages(ledger);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
+    }
+
+    /** Pages cannot be asked for by their own numbers, so this asks about every action number up to each account's next. */
+    private void readPages(Ledger ledger) {
+        var pages = new TreeMap<Long, NumberPage>();
+        for (int account = 0; account < accountList.size(); account++) {
+            UsedNumbers used = accountList.get(account).used();
+            for (long number = 0; used.pageCount() > 0 && number < used.next(); number++) {
+                var query = new Query.OfNumber(account, number);
+                used.pageOf(number)
+                        .ifPresent(named -> pages.computeIfAbsent(
+                                named,
+                                _ -> Decoder.whole(
+                                        ledger.read(query)
+                                                .proof()
+                                                .leaves()
+                                                .getLast()
+                                                .record(),
+                                        NumberPage::decode)));
+            }
+        }
+        pageList.addAll(pages.values());
     }
 
     private static <T> Stream<T> readAll(Ledger ledger, LongFunction<Query<T>> query) {
@@ -42,7 +73,13 @@ final class NaiveState implements Records {
     }
 
     Hash root() {
-        return new StateSummary(extent(accountList), extent(spaceList), extent(postList), extent(List.of(governance)))
+        return new StateSummary(
+                        extent(accountList),
+                        extent(spaceList),
+                        extent(postList),
+                        extent(List.of(governance)),
+                        extent(coopList),
+                        extent(pageList))
                 .root();
     }
 
@@ -60,6 +97,16 @@ final class NaiveState implements Records {
     @Override
     public Array<Space> spaces() {
         return new ListArray<>(spaceList);
+    }
+
+    @Override
+    public Array<Coop> coops() {
+        return new ListArray<>(coopList);
+    }
+
+    @Override
+    public Array<NumberPage> numberPages() {
+        return new ListArray<>(pageList);
     }
 
     @Override

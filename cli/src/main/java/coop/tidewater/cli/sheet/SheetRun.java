@@ -11,7 +11,6 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.UsedNumbers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +83,7 @@ public record SheetRun(Home home, Session session, Wallet.Key key, Sheet sheet) 
         // One reading gives both the balance and the numbers used, so a row that is paid and has no receipt yet is not
         // counted.
         Account signer = signer(plan.account());
-        checkMeans(signer, row -> signer.used().use(plan.numberOf(row)) == UsedNumbers.Use.FREE);
+        checkMeans(signer, row -> signer.used().showsFree(plan.numberOf(row)));
         return plan;
     }
 

@@ -6,6 +6,8 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Encoder;
@@ -66,9 +68,28 @@ public final class Words {
             case Change.Replace replace ->
                 "replace a seat by " + of(replace.candidate().seat());
             case Change.Remove remove -> "remove node " + remove.seat();
+            case Change.SetBudget set -> "give co-op " + set.coop() + " " + of(set.budget());
             case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
             case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };
+    }
+
+    public static String of(Budget budget) {
+        return "weight %d, %s of memory, %s for business and %s for personal actions"
+                .formatted(
+                        budget.weight(), bytes(budget.memory().bytes()), of(budget.business()), of(budget.personal()));
+    }
+
+    private static String of(Limit allowance) {
+        return bytes(allowance.bytes()) + " (refilled by " + bytes(allowance.refillBytesPerHour()) + " an hour)";
+    }
+
+    public static String bytes(long count) {
+        int thousands = (String.valueOf(count).length() - 1) / 3;
+        return thousands == 0
+                ? count + " bytes"
+                : String.format(
+                        Locale.ROOT, "%.1f %cB", count / Math.pow(1000, thousands), " kMGTPE".charAt(thousands));
     }
 
     /** The fingerprint covers all of the seat's keys and its address, and is short enough to read over the phone. */

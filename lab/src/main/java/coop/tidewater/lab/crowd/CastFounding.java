@@ -58,8 +58,7 @@ public final class CastFounding {
             for (int account : cast.accountsOfAbuser(abuser).toArray()) {
                 PublicKey key = keys.apply(account);
                 if (attack == Abuser.Attack.BLOAT) {
-                    // Once co-ops have budgets, this one's is that of population.sizeOf(population.medianCoop())
-                    // members.
+                    founding.weigh(coop, population.sizeOf(population.medianCoop()));
                     founding.addAccount(Account.steward(key, coop, 0));
                 } else {
                     founding.addAccount(Account.member(key, coop, 0));

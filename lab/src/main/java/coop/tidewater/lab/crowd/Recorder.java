@@ -75,7 +75,6 @@ final class Recorder {
                 case Reply.Receipted(long position, Outcome outcome, BlockHeader block) -> {
                     history.receipted(sent.entry(), Placement.of(position, outcome), seconds);
                     saw(sent.action().signer(), position, block);
-                    noteQuota(sent, outcome.verdict());
                 }
                 case Reply.Closed _, Reply.Forgotten _ -> {
                     count(Problem.Code.ALREADY_USED);
@@ -83,8 +82,8 @@ final class Recorder {
                 }
                 case Reply.Failed(Problem problem) -> {
                     note(problem, node);
-                    if (stage.health().isHonest(node)) {
-                        noteQuota(sent, problem.code());
+                    if (problem.overQuota().isPresent() && stage.health().isHonest(node)) {
+                        noteQuota(sent);
                     }
                 }
                 case Reply.Taken _, Reply.Value _, Reply.Stale _ -> {}
@@ -125,9 +124,9 @@ final class Recorder {
         tally.count(problemNames.computeIfAbsent(code, _ -> "problem: " + code.slug()));
     }
 
-    private void noteQuota(Sent sent, Enum<?> reason) {
+    private void noteQuota(Sent sent) {
         boolean isHonest = sent.nature() != History.Nature.RACER && sent.nature() != History.Nature.FORGED;
-        if (isHonest && reason.name().contains("QUOTA") && !refusedForQuota.get(sent.entry())) {
+        if (isHonest && !refusedForQuota.get(sent.entry())) {
             refusedForQuota.set(sent.entry());
             tally.count(Tally.REFUSED_FOR_QUOTA);
         }

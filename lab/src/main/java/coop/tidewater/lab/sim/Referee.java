@@ -9,7 +9,6 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,7 +63,7 @@ final class Referee {
             broken(Promise.P4, "a read hangs from " + block + ", which is not in the order");
         }
         boolean showsAction = answer.open(new Query.OfAccount(errand.action.signer()))
-                .filter(account -> account.used().use(errand.action.number()) != UsedNumbers.Use.FREE)
+                .filter(account -> !account.used().showsFree(errand.action.number()))
                 .isPresent();
         if (answer.position() >= errand.position && !showsAction) {
             broken(Promise.P4, "a read at " + answer.position() + " lacks what was receipted at " + errand.position);

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -23,12 +24,14 @@ import java.util.stream.Stream;
 final class Council {
     private final Records records;
     private final Sanctions sanctions;
+    private final Meter meter;
     private final long timeMillis;
     private final Roster epochRoster;
 
-    Council(Records records, Sanctions sanctions, long timeMillis) {
+    Council(Records records, Sanctions sanctions, Meter meter, long timeMillis) {
         this.sanctions = sanctions;
         this.records = records;
+        this.meter = meter;
         this.timeMillis = timeMillis;
         this.epochRoster = records.governance().roster();
     }
@@ -102,6 +105,7 @@ final class Council {
             case Change.Remove(int seat) -> unseat(seat);
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
+            case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
         }
         return Verdict.DONE;
     }
@@ -124,6 +128,7 @@ final class Council {
             case Change.Issue issue ->
                 issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
+            case Change.SetBudget budget -> meter.hasCoop(budget.coop()) ? Verdict.DONE : Verdict.NO_SUCH_SEAT;
         };
     }
 
@@ -159,7 +164,7 @@ final class Council {
                 .isPresent();
         if (!sameOperator) {
             forgetOperator(seat.id());
-            long account = records.accounts().add(Account.member(seat.operatorKey(), seat.id(), 0));
+            long account = meter.open(Account.member(seat.operatorKey(), seat.id(), 0));
             change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
         }
         // An operator who was frozen while out of the roster could not vote otherwise.

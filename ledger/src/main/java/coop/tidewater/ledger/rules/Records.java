@@ -1,7 +1,9 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import java.util.Optional;
@@ -12,6 +14,10 @@ public interface Records {
     Array<Account> accounts();
 
     Array<Space> spaces();
+
+    Array<Coop> coops();
+
+    Array<NumberPage> numberPages();
 
     Posts posts();
 

@@ -10,8 +10,10 @@ import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Role;
 import java.util.Optional;
 
@@ -23,6 +25,7 @@ public final class Rules {
     private final Records records;
     private final Records.Array<Account> accounts;
     private final long timeMillis;
+    private final Meter meter;
     private final SpaceRules spaces;
     private final Sanctions sanctions;
     private final Council council;
@@ -32,9 +35,10 @@ public final class Rules {
         this.records = records;
         this.accounts = records.accounts();
         this.timeMillis = timeMillis;
-        this.spaces = new SpaceRules(records, timeMillis);
+        this.meter = new Meter(records, timeMillis);
+        this.spaces = new SpaceRules(records, meter, timeMillis);
         this.sanctions = new Sanctions(records);
-        this.council = new Council(records, sanctions, timeMillis);
+        this.council = new Council(records, sanctions, meter, timeMillis);
         this.court = new Court(council, discipline, height, timeMillis);
     }
 
@@ -45,14 +49,21 @@ public final class Rules {
 
     /** Applies an action whose signature is known to hold. Empty if it takes no position, and then nothing has changed. */
     public Optional<Outcome> apply(Action action) {
-        Optional<Account> account = accounts.get(action.signer());
+        Optional<NumberedAccount> account =
+                accounts.get(action.signer()).map(found -> NumberedAccount.of(found, action.number(), meter::page));
         if (Standing.of(action, account, timeMillis) != Standing.OPEN) {
             return Optional.empty();
         }
-        var signer = new Actor(action.signer(), account.orElseThrow());
-        signer.account().used().add(action.number());
-        accounts.set(signer.number(), signer.account());
-        return Optional.of(perform(signer, action.operation()));
+        var signer = new Actor(action.signer(), account.orElseThrow().account());
+        Charge charge = meter.chargeFor(action, signer.account());
+        Optional<Quota> allowance = charge.allowance();
+        if (allowance.isEmpty()) {
+            return Optional.empty();
+        }
+        meter.useNumber(signer, action.number(), charge.addsPage());
+        Outcome outcome = perform(signer, action.operation());
+        meter.draw(action, allowance.get(), outcome);
+        return Optional.of(outcome);
     }
 
     /** Ends the block. What the evidence and any suspension have changed takes one position, the last. */
@@ -106,12 +117,11 @@ public final class Rules {
         if (records.governance().hasLeft(steward.account().coop())) {
             return Outcome.of(Verdict.COOP_HAS_LEFT);
         }
-        return Outcome.creating(
-                accounts.add(Account.member(key, steward.account().coop(), 0)));
+        return Outcome.creating(meter.open(Account.member(key, steward.account().coop(), 0)));
     }
 
     private Outcome appointSteward(int coop, PublicKey key) {
-        return Outcome.creating(accounts.add(Account.steward(key, coop, 0)));
+        return Outcome.creating(meter.open(Account.steward(key, coop, 0)));
     }
 
     private Verdict rotateKey(Actor signer, PublicKey key) {

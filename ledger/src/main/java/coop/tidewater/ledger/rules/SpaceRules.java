@@ -15,12 +15,14 @@ final class SpaceRules {
     private final Records.Array<Account> accounts;
     private final Records.Array<Space> spaces;
     private final Records.Posts posts;
+    private final Meter meter;
     private final long timeMillis;
 
-    SpaceRules(Records records, long timeMillis) {
+    SpaceRules(Records records, Meter meter, long timeMillis) {
         this.accounts = records.accounts();
         this.spaces = records.spaces();
         this.posts = records.posts();
+        this.meter = meter;
         this.timeMillis = timeMillis;
     }
 
@@ -29,7 +31,8 @@ final class SpaceRules {
             return Outcome.of(Verdict.TOO_MANY_SPACES);
         }
         long space = spaces.add(Space.empty(name, open));
-        changeRole(founder.number(), space, Optional.of(Role.ADMIN));
+        meter.hold(founder.number(), Prices.SPACE_BYTES);
+        changeRole(founder, founder.number(), space, Optional.of(Role.ADMIN));
         return Outcome.creating(space);
     }
 
@@ -50,7 +53,7 @@ final class SpaceRules {
         if (account.get().roles().without(space).invitationCount() >= Roles.MAX_INVITATIONS) {
             return Verdict.TOO_MANY_INVITATIONS;
         }
-        return changeRole(guest, space, Optional.of(Role.INVITED));
+        return changeRole(host, guest, space, Optional.of(Role.INVITED));
     }
 
     Verdict join(Actor member, long space) {
@@ -67,7 +70,7 @@ final class SpaceRules {
         if (isInTooManySpaces(member)) {
             return Verdict.TOO_MANY_SPACES;
         }
-        return changeRole(member.number(), space, Optional.of(Role.MEMBER));
+        return changeRole(member, member.number(), space, Optional.of(Role.MEMBER));
     }
 
     Verdict leave(Actor member, long space) {
@@ -77,7 +80,7 @@ final class SpaceRules {
         if (member.account().roleIn(space).isEmpty()) {
             return Verdict.NOT_IN_SPACE;
         }
-        return changeRole(member.number(), space, Optional.empty());
+        return changeRole(member, member.number(), space, Optional.empty());
     }
 
     Verdict setRole(Actor admin, long space, long member, Role role) {
@@ -94,7 +97,7 @@ final class SpaceRules {
         if (!account.get().isIn(space)) {
             return Verdict.NOT_IN_SPACE;
         }
-        return changeRole(member, space, Optional.of(role));
+        return changeRole(admin, member, space, Optional.of(role));
     }
 
     Outcome publish(Actor author, long space, byte[] body) {
@@ -126,8 +129,11 @@ final class SpaceRules {
         return Verdict.DONE;
     }
 
-    /** The one place where a role changes, so the space's counts always agree with the accounts. */
-    private Verdict changeRole(long member, long space, Optional<Role> role) {
+    /**
+     * The one place where a role changes, so the space's counts and the memory that is charged always agree with the
+     * accounts. A member answers for their own roles, and a host for an invitation.
+     */
+    private Verdict changeRole(Actor signer, long member, long space, Optional<Role> role) {
         Account account = accounts.get(member).orElseThrow();
         Space before = spaces.get(space).orElseThrow();
         Space after = before.withRoleChange(account.roleIn(space), role);
@@ -135,9 +141,12 @@ final class SpaceRules {
             return Verdict.LAST_ADMIN;
         }
         Roles roles = account.roles();
-        accounts.set(
-                member, account.withRoles(role.isPresent() ? roles.with(space, role.get()) : roles.without(space)));
+        Roles changed =
+                role.map(given -> roles.with(space, given, signer.number())).orElseGet(() -> roles.without(space));
+        accounts.set(member, account.withRoles(changed));
         spaces.set(space, after);
+        roles.in(space).ifPresent(old -> meter.hold(roles.hostOf(space).orElse(member), -Prices.of(old)));
+        role.ifPresent(given -> meter.hold(changed.hostOf(space).orElse(member), Prices.of(given)));
         return Verdict.DONE;
     }
 

@@ -17,6 +17,8 @@ enum HotTable {
     ACCOUNTS(PieceId.Kind.ACCOUNTS, Table.ACCOUNTS),
     SPACES(PieceId.Kind.SPACES, Table.SPACES),
     GOVERNANCE(PieceId.Kind.GOVERNANCE, Table.GOVERNANCE),
+    COOPS(PieceId.Kind.COOPS, Table.COOPS),
+    NUMBER_PAGES(PieceId.Kind.NUMBER_PAGES, Table.NUMBER_PAGES),
     PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS);
 
     static final int PIECE_LEVEL = 10;
@@ -43,6 +45,8 @@ enum HotTable {
             case ACCOUNTS -> summary.accounts();
             case SPACES -> summary.spaces();
             case GOVERNANCE -> summary.governance();
+            case COOPS -> summary.coops();
+            case NUMBER_PAGES -> summary.numberPages();
             case PAGE_ROOTS ->
                 new StateSummary.Extent(
                         Math.ceilDiv(summary.posts().count(), PostPage.POSTS),

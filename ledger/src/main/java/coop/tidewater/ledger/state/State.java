@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Store;
@@ -16,7 +17,10 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
+import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
@@ -29,6 +33,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The authenticated state. The writer runs a block's actions on it as {@link Records}, {@linkplain #seal seals} the
@@ -41,6 +46,8 @@ public final class State implements Records {
     private final HotArray<Account> accounts;
     private final HotArray<Space> spaces;
     private final HotArray<Governance> governanceArray;
+    private final HotArray<Coop> coops;
+    private final HotArray<NumberPage> numberPages;
     private final PostArray posts;
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
     private Governance governance;
@@ -58,12 +65,16 @@ public final class State implements Records {
         this.accounts = new HotArray<>(store, Table.ACCOUNTS, Account::decode);
         this.spaces = new HotArray<>(store, Table.SPACES, Space::decode);
         this.governanceArray = new HotArray<>(store, Table.GOVERNANCE, Governance::decode);
+        this.coops = new HotArray<>(store, Table.COOPS, Coop::decode);
+        this.numberPages = new HotArray<>(store, Table.NUMBER_PAGES, NumberPage::decode);
         this.posts = new PostArray(store, disk, postCount);
         var summary = new StateSummary(
                 accounts.certifiedExtent(),
                 spaces.certifiedExtent(),
                 new StateSummary.Extent(postCount, posts.certifiedTree().root()),
-                governanceArray.certifiedExtent());
+                governanceArray.certifiedExtent(),
+                coops.certifiedExtent(),
+                numberPages.certifiedExtent());
         if (!summary.root().equals(anchor.header().stateRoot())) {
             throw new NotHeldException("its state");
         }
@@ -80,6 +91,16 @@ public final class State implements Records {
     @Override
     public Array<Space> spaces() {
         return spaces;
+    }
+
+    @Override
+    public Array<Coop> coops() {
+        return coops;
+    }
+
+    @Override
+    public Array<NumberPage> numberPages() {
+        return numberPages;
     }
 
     @Override
@@ -113,6 +134,8 @@ public final class State implements Records {
             case ACCOUNTS -> accounts.certifiedTree();
             case SPACES -> spaces.certifiedTree();
             case GOVERNANCE -> governanceArray.certifiedTree();
+            case COOPS -> coops.certifiedTree();
+            case NUMBER_PAGES -> numberPages.certifiedTree();
             case POST_PAGE_ROOTS -> posts.certifiedTree();
             default -> throw new IllegalArgumentException(table + " has no tree");
         };
@@ -132,7 +155,8 @@ public final class State implements Records {
 
     /** Closes the open block, and gives its state root. */
     public Hash seal() {
-        var summary = new StateSummary(accounts.seal(), spaces.seal(), posts.seal(), governanceArray.seal());
+        var summary = new StateSummary(
+                accounts.seal(), spaces.seal(), posts.seal(), governanceArray.seal(), coops.seal(), numberPages.seal());
         uncertified.add(new Sealed(summary, governance));
         return summary.root();
     }
@@ -147,6 +171,8 @@ public final class State implements Records {
             atCheckpoint.add(accounts.certifyOldest());
             atCheckpoint.add(spaces.certifyOldest());
             atCheckpoint.add(governanceArray.certifyOldest());
+            atCheckpoint.add(coops.certifyOldest());
+            atCheckpoint.add(numberPages.certifyOldest());
             posts.certifyOldest(withBlock, atCheckpoint);
             beforeReaders.run();
             certified = uncertified.remove();
@@ -177,7 +203,29 @@ public final class State implements Records {
 
     public Standing standing(Action action) {
         return reading(() -> Standing.of(
-                action, accounts.certified(action.signer()), anchor.header().timeMillis()));
+                action,
+                accounts.certified(action.signer())
+                        .map(signer -> NumberedAccount.of(signer, action.number(), this::certifiedPage)),
+                anchor.header().timeMillis()));
+    }
+
+    public Optional<Charge> charge(Action action) {
+        return reading(() -> accounts.certified(action.signer())
+                .map(signer -> new Charge(
+                        action,
+                        signer,
+                        coops.certified(signer.coop()).orElseThrow(),
+                        certified.governance,
+                        this::certifiedPage,
+                        anchor.header().timeMillis())));
+    }
+
+    public Optional<Coop> certifiedCoop(long id) {
+        return reading(() -> coops.certified(id));
+    }
+
+    private NumberPage certifiedPage(long number) {
+        return numberPages.certified(number).orElseThrow();
     }
 
     public Answer read(Query<?> query) {
@@ -203,6 +251,8 @@ public final class State implements Records {
             case Query.OfAccount(long account) -> begin(accounts.prove(account), Post.NONE);
             case Query.OfSpace(long space) -> begin(spaces.prove(space), Post.NONE);
             case Query.OfGovernance() -> begin(governanceArray.prove(0), Post.NONE);
+            case Query.OfCoop(long coop) -> begin(coops.prove(coop), Post.NONE);
+            case Query.OfNumber(long account, long number) -> begin(proveNumber(account, number), Post.NONE);
             case Query.OfPost(long post) -> begin(List.of(), post);
             case Query.OfNewestPost(long space) -> begin(spaces.prove(space), newestPostOf(space));
         };
@@ -212,6 +262,13 @@ public final class State implements Records {
         boolean exists = post >= 0 && post < certifiedPostCount();
         var proof = new StateProof(certified.summary, leaves, new byte[0]);
         return new Begun(anchor, proof, exists ? Optional.of(posts.lookUp(post)) : Optional.empty());
+    }
+
+    private List<StateProof.Leaf> proveNumber(long account, long number) {
+        Stream<StateProof.Leaf> page = accounts.certified(account).stream()
+                .flatMap(found -> found.used().pageOf(number).stream().boxed())
+                .flatMap(named -> numberPages.prove(named).stream());
+        return Stream.concat(accounts.prove(account).stream(), page).toList();
     }
 
     private long newestPostOf(long space) {

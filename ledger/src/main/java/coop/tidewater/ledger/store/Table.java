@@ -8,6 +8,8 @@ public enum Table {
     ACCOUNTS,
     SPACES,
     GOVERNANCE,
+    COOPS,
+    NUMBER_PAGES,
     POST_PAGES,
     POST_PAGE_ROOTS,
     RECEIPT_INDEX,
@@ -32,6 +34,6 @@ public enum Table {
     CHECKPOINT;
 
     /** Those that a snapshot is served from. */
-    static final List<Table> STATE =
-            List.of(ACCOUNTS, SPACES, GOVERNANCE, POST_PAGES, POST_PAGE_ROOTS, POST_BODIES, MISSING_PAGES);
+    static final List<Table> STATE = List.of(
+            ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, POST_PAGES, POST_PAGE_ROOTS, POST_BODIES, MISSING_PAGES);
 }

@@ -77,6 +77,10 @@ final class ActionValidator {
         if (desk.holds(action)) {
             return Optional.empty(); // These very bytes have passed already.
         }
+        Optional<Response> overQuota = ledger.overQuota(action).map(Problem::of);
+        if (overQuota.isPresent()) {
+            return overQuota;
+        }
         Submission verdict = host.admission().judge(incoming);
         if (verdict != Submission.TAKEN) {
             return Optional.of(PendingActions.refusal(verdict));

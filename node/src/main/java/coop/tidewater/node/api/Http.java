@@ -1,7 +1,6 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Problem.Code;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -37,13 +36,13 @@ final class Http {
     }
 
     static FullHttpResponse problem(Problem problem) {
-        return problem(problem.code(), Json.of(problem));
+        return problem(problem, Json.of(problem));
     }
 
-    static FullHttpResponse problem(Code code, JsonNode body) {
-        var response = whole(code.httpStatus(), "application/problem+json", Json.pretty(body));
-        if (code.isPassing()) {
-            response.headers().set(HttpHeaderNames.RETRY_AFTER, Problem.RETRY_AFTER_SECONDS);
+    static FullHttpResponse problem(Problem problem, JsonNode body) {
+        var response = whole(problem.code().httpStatus(), "application/problem+json", Json.pretty(body));
+        if (problem.retryAfterSeconds() > 0) {
+            response.headers().set(HttpHeaderNames.RETRY_AFTER, problem.retryAfterSeconds());
         }
         return response;
     }

@@ -63,11 +63,16 @@ final class Json {
     /** As in RFC 9457. */
     static ObjectNode of(Problem problem) {
         Code code = problem.code();
-        return object().put("type", "urn:commons:problem:" + code.slug())
+        ObjectNode json = object().put("type", "urn:commons:problem:" + code.slug())
                 .put("title", code.title())
                 .put("status", code.httpStatus())
                 .put("detail", problem.detail())
                 .put("refused", code.isRefusal());
+        problem.overQuota()
+                .ifPresent(over -> json.put("quota", over.quota().slug())
+                        .put("quotaOf", over.isCoops() ? "coop" : "account")
+                        .put("retryAfterSeconds", over.retryAfterSeconds()));
+        return json;
     }
 
     static ObjectNode of(Receipt receipt) {

@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Proposal;
@@ -24,6 +29,7 @@ final class JsonRecords {
     static ObjectNode of(Object value) {
         return switch (value) {
             case Account account -> account(account);
+            case Coop coop -> coop(coop);
             case Space space -> space(space);
             case WholePost post -> post(post);
             case Governance governance -> governance(governance);
@@ -43,7 +49,40 @@ final class JsonRecords {
                 .put("frozen", account.frozen())
                 .put("balance", account.balance())
                 .put("nextNumber", account.used().next())
+                .set("usage", usage(account.usage()))
                 .set("roles", roles);
+    }
+
+    private static ObjectNode coop(Coop coop) {
+        Coop.Heaviest heaviest = coop.heaviest();
+        ObjectNode json = Json.object().set("budget", budget(coop.budget())).set("usage", usage(coop.usage()));
+        return heaviest.percent() == 0
+                ? json
+                : json.set(
+                        "heaviest",
+                        Json.object()
+                                .put("account", AccountName.of(heaviest.account()))
+                                .put("quota", heaviest.quota().slug())
+                                .put("percent", heaviest.percent())
+                                .put("time", Json.time(heaviest.timeMillis())));
+    }
+
+    private static ObjectNode budget(Budget budget) {
+        return Json.object()
+                .put("weight", budget.weight())
+                .put("memory", budget.memory().bytes())
+                .set("business", limit(budget.business()))
+                .set("personal", limit(budget.personal()));
+    }
+
+    private static ObjectNode limit(Limit limit) {
+        return Json.object().put("bytes", limit.bytes()).put("refillPerHour", limit.refillBytesPerHour());
+    }
+
+    private static ObjectNode usage(Usage usage) {
+        ObjectNode json = Json.object().put("time", Json.time(usage.timeMillis()));
+        Quota.ALL.forEach(quota -> json.put(quota.slug(), usage.of(quota)));
+        return json;
     }
 
     private static ObjectNode space(Space space) {
@@ -105,6 +144,7 @@ final class JsonRecords {
             case Change.Replace replace ->
                 Json.object().set("replace", seat(replace.candidate().seat()));
             case Change.Remove remove -> Json.object().put("remove", remove.seat());
+            case Change.SetBudget set -> Json.object().put("coop", set.coop()).set("budget", budget(set.budget()));
             case Change.Issue issue ->
                 Json.object().put("issue", issue.amount()).put("to", AccountName.of(issue.recipient()));
             case Change.SetFrozen set ->

@@ -154,6 +154,8 @@ final class PendingActions {
                 if (ledger.standing(entry.action) != Standing.OPEN) {
                     settle(entry);
                     conclude.accept(entry.action, entry.waiters);
+                } else {
+                    ledger.passesOver(entry.action).ifPresent(over -> settle(entry, Problem.passedOver(over)));
                 }
             }
         }

@@ -76,12 +76,12 @@ final class Reads {
     /** For an action that can no longer take a position: its receipt, or else the proof of that. */
     Optional<Response> finalWordOn(Action action) {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
-        var closed = new Response.Closed(ledger.read(new Query.OfAccount(action.signer())));
+        var closed = new Response.Closed(ledger.read(new Query.OfNumber(action.signer(), action.number())));
         return switch (closed.standingOf(action)) {
             case NUMBER_USED, NUMBER_RETIRED ->
                 receipt(action.id()).or(() -> Optional.of(ledger.mayHaveSkipped(action, oldBlocks) ? SKIPPED : closed));
             case EXPIRED -> Optional.of(closed);
-            case OPEN, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
+            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
         };
     }
 

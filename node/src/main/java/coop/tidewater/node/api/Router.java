@@ -112,7 +112,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
                 finish(
                         channel,
                         Json.problemIn(ticket.request(), response)
-                                .map(problem -> Http.problem(problem.code(), body))
+                                .map(problem -> Http.problem(problem, body))
                                 .orElseGet(() -> Http.json(body)));
             }
 

@@ -61,6 +61,7 @@ final class Target {
                     case "spaces/*" -> read(new Query.OfSpace(number(name)));
                     case "spaces/*/newest-post" -> read(new Query.OfNewestPost(number(name)));
                     case "posts/*" -> read(new Query.OfPost(number(name)));
+                    case "coops/*" -> read(new Query.OfCoop(number(name)));
                     case "governance" -> read(new Query.OfGovernance());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));
                     case "state-hash/*" -> new Request.StateHashAt(number(name));

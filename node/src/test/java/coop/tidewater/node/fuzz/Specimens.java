@@ -53,6 +53,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -71,6 +72,8 @@ final class Specimens {
             new Query.OfSpace(0),
             new Query.OfPost(0),
             new Query.OfNewestPost(0),
+            new Query.OfCoop(0),
+            new Query.OfNumber(0, 3),
             new Query.OfGovernance());
 
     private static final EpochChange EPOCH_CHANGE = Decoder.whole(hex(VECTORS.get("epochChange")), EpochChange::decode);
@@ -218,7 +221,11 @@ final class Specimens {
             genesis = founding.finish("fuzz", GENESIS.roster(), Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
-        var event = new CheckedEvent(Hash.ZERO, 0, List.of(payment(genesis.hash())), List.of());
+        // The gaps between their numbers give the account a page of numbers.
+        List<Action> payments = LongStream.rangeClosed(1, 10)
+                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, new Operation.Transfer(1, 5)))
+                .toList();
+        var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
         BlockHeader header = ledger.apply(0, 0, 2, List.of(event)).orElseThrow().header();
         ledger.certify(new CertifiedHeader(header, new Certificate(BitSet.valueOf(new byte[] {7}), NO_SIGNATURE)));
         return ledger;

@@ -77,6 +77,14 @@ public final class Action implements Transaction {
         return of(out.toBytes());
     }
 
+    /**
+     * The highest number that may be used at this block time. It rises by a quarter of a billion a second, so that not
+     * even a thief can use an account's highest numbers and leave its owner none.
+     */
+    public static long highestNumberAt(long timeMillis) {
+        return (1L << 61) + (Math.min(timeMillis, 1L << 43) << 18);
+    }
+
     /** Reads an action and keeps the array. It checks the form, not the signature. */
     public static Action of(byte[] bytes) {
         return new Action(bytes);

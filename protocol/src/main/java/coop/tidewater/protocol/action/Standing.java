@@ -1,6 +1,6 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.NumberedAccount;
 import java.util.Optional;
 
 /** Whether an action with a good signature can take a position. All but {@link #OPEN} leave no trace in the order. */
@@ -12,6 +12,8 @@ public enum Standing {
     NUMBER_RETIRED,
     /** Final. */
     EXPIRED,
+    /** The number is above {@link Action#highestNumberAt}. Not final, since that rises. */
+    NUMBER_TOO_HIGH,
     /** Not final: the account may be enrolled in a later block. */
     UNKNOWN_SIGNER,
     /** Not final: the signer may rotate to this key in a later block. */
@@ -20,24 +22,27 @@ public enum Standing {
     FROZEN;
 
     /** An action's standing against its signer's account, in a block of the given time. */
-    public static Standing of(Action action, Optional<Account> signer, long timeMillis) {
+    public static Standing of(Action action, Optional<NumberedAccount> signer, long timeMillis) {
         return signer.map(account -> of(action, account, timeMillis))
                 .orElse(action.hasExpiredAt(timeMillis) ? EXPIRED : UNKNOWN_SIGNER);
     }
 
     /** The number comes first, so that an action that was applied is never reported as merely expired. */
-    private static Standing of(Action action, Account signer, long timeMillis) {
-        return switch (signer.used().use(action.number())) {
+    private static Standing of(Action action, NumberedAccount signer, long timeMillis) {
+        return switch (signer.use()) {
             case USED -> NUMBER_USED;
             case RETIRED -> NUMBER_RETIRED;
             case FREE -> {
                 if (action.hasExpiredAt(timeMillis)) {
                     yield EXPIRED;
                 }
-                if (signer.frozen()) {
+                if (action.number() > Action.highestNumberAt(timeMillis)) {
+                    yield NUMBER_TOO_HIGH;
+                }
+                if (signer.account().frozen()) {
                     yield FROZEN;
                 }
-                yield action.key().equals(signer.key()) ? OPEN : WRONG_KEY;
+                yield action.key().equals(signer.account().key()) ? OPEN : WRONG_KEY;
             }
         };
     }

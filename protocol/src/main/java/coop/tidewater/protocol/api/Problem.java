@@ -4,15 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Locale;
+import java.util.Optional;
 
-/** Why a request got no answer. A problem is only one node's word: nothing proves it. */
-public record Problem(Code code, String detail) implements Response {
+/**
+ * Why a request got no answer. A problem is only one node's word: nothing proves it.
+ *
+ * @param overQuota the quota that is in the action's way, if one is
+ */
+public record Problem(Code code, String detail, Optional<OverQuota> overQuota) implements Response {
     public static final int MAX_DETAIL_BYTES = 1024;
-    public static final int RETRY_AFTER_SECONDS = 1;
 
+    private static final long RETRY_AFTER_SECONDS = 1;
     private static final int MAX_DETAIL_CHARS = MAX_DETAIL_BYTES / 3;
 
     /** Encoded by its place in this list, so add only after the last that a node sends. */
@@ -31,6 +37,7 @@ public record Problem(Code code, String detail) implements Response {
         BEHIND(503, "The node has not reached that position"),
         OUTCOME_UNKNOWN(504, "The outcome is unknown"),
         FROZEN(403, "The account is frozen"),
+        OVER_QUOTA(429, "A quota is used up"),
         /** Found by a client, never sent by a node: there was no connection, so nothing was sent. */
         UNREACHABLE(503, "The node cannot be reached"),
         /** Found by a client, never sent by a node. */
@@ -74,6 +81,24 @@ public record Problem(Code code, String detail) implements Response {
         }
     }
 
+    public Problem(Code code, String detail) {
+        this(code, detail, Optional.empty());
+    }
+
+    public static Problem of(OverQuota over) {
+        return new Problem(Code.OVER_QUOTA, over.toString(), Optional.of(over));
+    }
+
+    /** For an action that the node had taken. That is no refusal: a copy may be on its way still, and find room. */
+    public static Problem passedOver(OverQuota over) {
+        return new Problem(Code.OUTCOME_UNKNOWN, "it can take no position for now: " + over, Optional.of(over));
+    }
+
+    /** When the same request may do better; 0 if waiting does not help. */
+    public long retryAfterSeconds() {
+        return overQuota.map(OverQuota::retryAfterSeconds).orElse(code.isPassing() ? RETRY_AFTER_SECONDS : 0);
+    }
+
     /** Why an action of this standing is not taken. */
     public static Problem of(Standing standing, Action action) {
         String number = "number " + action.number() + " of account " + action.signer();
@@ -81,6 +106,7 @@ public record Problem(Code code, String detail) implements Response {
             case NUMBER_USED -> new Problem(Code.ALREADY_USED, number + " was used, by this action or by another");
             case NUMBER_RETIRED -> new Problem(Code.ALREADY_USED, number + " is retired, and may have been used");
             case EXPIRED -> new Problem(Code.EXPIRED, "it was never applied, and never will be");
+            case NUMBER_TOO_HIGH -> new Problem(Code.TOO_LARGE, number + " is higher than any that may be used yet");
             case UNKNOWN_SIGNER -> new Problem(Code.WRONG_KEY, "there is no account " + action.signer());
             case WRONG_KEY -> new Problem(Code.WRONG_KEY, "account " + action.signer() + " has another key");
             case FROZEN -> new Problem(Code.FROZEN, "it keeps its credits and can be paid; ask its co-op");
@@ -89,12 +115,16 @@ public record Problem(Code code, String detail) implements Response {
     }
 
     static Problem decode(Decoder in) {
-        return new Problem(in.choice(Code.values()), in.text(MAX_DETAIL_BYTES));
+        return new Problem(
+                in.choice(Code.values()),
+                in.text(MAX_DETAIL_BYTES),
+                in.flag() ? Optional.of(OverQuota.decode(in)) : Optional.empty());
     }
 
     @Override
     public void encode(Encoder out) {
-        out.octet(0).choice(code).text(detail);
+        out.octet(0).choice(code).text(detail).flag(overQuota.isPresent());
+        overQuota.ifPresent(over -> over.encode(out));
     }
 
     @Override

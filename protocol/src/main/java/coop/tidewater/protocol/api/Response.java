@@ -73,7 +73,7 @@ public sealed interface Response
         }
 
         public Standing standingOf(Action action) {
-            var account = signer.open(new Query.OfAccount(action.signer()));
+            var account = signer.open(new Query.OfNumber(action.signer(), action.number()));
             return Standing.of(action, account, anchor().header().timeMillis());
         }
 

@@ -3,7 +3,9 @@ package coop.tidewater.protocol.proof;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
@@ -30,6 +32,15 @@ final class ProofReader {
 
     Optional<Space> space(long number) {
         return next(proof.summary().spaces(), number, Space::decode);
+    }
+
+    Optional<Coop> coop(long number) {
+        return next(proof.summary().coops(), number, Coop::decode);
+    }
+
+    /** One that a proved account names, so it exists. */
+    NumberPage numberPage(long number) {
+        return next(proof.summary().numberPages(), number, NumberPage::decode).orElseThrow();
     }
 
     Optional<Governance> governance() {

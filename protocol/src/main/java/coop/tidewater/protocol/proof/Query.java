@@ -2,7 +2,9 @@ package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -29,6 +31,8 @@ public sealed interface Query<T> {
             case 3 -> new OfPost(in.varint());
             case 4 -> new OfNewestPost(in.varint());
             case 5 -> new OfGovernance();
+            case 8 -> new OfCoop(in.varint());
+            case 9 -> new OfNumber(in.varint(), in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
         };
     }
@@ -97,6 +101,35 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(5);
+        }
+    }
+
+    record OfCoop(long coop) implements Query<Coop> {
+        @Override
+        public Optional<Coop> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.coop(coop));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(8).varint(coop);
+        }
+    }
+
+    /** It reads the account, and then the page that has the number, if the account names one. */
+    record OfNumber(long account, long number) implements Query<NumberedAccount> {
+        @Override
+        public Optional<NumberedAccount> open(StateProof proof, BlockHeader block) {
+            return read(
+                    proof,
+                    block,
+                    reader -> reader.account(account)
+                            .map(found -> NumberedAccount.of(found, number, reader::numberPage)));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(9).varint(account).varint(number);
         }
     }
 }

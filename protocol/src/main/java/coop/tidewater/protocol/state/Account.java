@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -13,14 +14,21 @@ import java.util.Optional;
  * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
  */
 public record Account(
-        PublicKey key, int coop, boolean steward, boolean frozen, long balance, UsedNumbers used, Roles roles)
+        PublicKey key,
+        int coop,
+        boolean steward,
+        boolean frozen,
+        long balance,
+        UsedNumbers used,
+        Roles roles,
+        Usage usage)
         implements StateRecord {
     public static Account member(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE);
+        return new Account(key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE);
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE);
+        return new Account(key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE);
     }
 
     public Optional<Role> roleIn(long space) {
@@ -32,23 +40,27 @@ public record Account(
     }
 
     public Account withKey(PublicKey newKey) {
-        return new Account(newKey, coop, steward, frozen, balance, used, roles);
+        return new Account(newKey, coop, steward, frozen, balance, used, roles, usage);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage);
+    }
+
+    public Account withUsage(Usage newUsage) {
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage);
     }
 
     public static Account decode(Decoder in) {
@@ -59,7 +71,8 @@ public record Account(
                 in.flag(),
                 in.varint(),
                 UsedNumbers.decode(in),
-                Roles.decode(in));
+                Roles.decode(in),
+                Usage.decode(in));
     }
 
     @Override
@@ -67,5 +80,6 @@ public record Account(
         key.encode(out);
         used.encode(out.varint(coop).flag(steward).flag(frozen).varint(balance));
         roles.encode(out);
+        usage.encode(out);
     }
 }

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.state;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -19,6 +20,7 @@ public sealed interface Change {
             case 3 -> new Replace(Candidate.decode(in));
             case 4 -> new Issue(in.varint(), in.varint());
             case 5 -> new SetFrozen(in.varint(), in.flag());
+            case 6 -> new SetBudget(in.varint(Seat.MAX_ID), Budget.decode(in));
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
     }
@@ -63,6 +65,14 @@ public sealed interface Change {
         @Override
         public void encode(Encoder out) {
             out.octet(5).varint(account).flag(frozen);
+        }
+    }
+
+    /** What the co-op already holds stays, even if it is more than the new budget. */
+    record SetBudget(int coop, Budget budget) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            budget.encode(out.octet(6).varint(coop));
         }
     }
 }

@@ -5,6 +5,9 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,15 +18,18 @@ public final class Roles {
     /** Counted apart, so that unwanted invitations cannot keep a member from joining. */
     public static final int MAX_INVITATIONS = 64;
 
-    public static final Roles NONE = new Roles(new long[0]);
+    public static final Roles NONE = new Roles(new long[0], Map.of());
 
     private static final int ROLE_BITS = 2;
 
     /** Each is a space's number above a role's code; in ascending order. */
     private final long[] entries;
+    /** By space, the account that sent each invitation, and that answers for its memory. */
+    private final Map<Long, Long> hosts;
 
-    private Roles(long[] entries) {
+    private Roles(long[] entries, Map<Long, Long> hosts) {
         this.entries = entries;
+        this.hosts = hosts;
     }
 
     public Optional<Role> in(long space) {
@@ -31,13 +37,23 @@ public final class Roles {
         return holdsAt(index, space) ? Optional.of(roleOf(entries[index])) : Optional.empty();
     }
 
-    public Roles with(long space, Role role) {
+    /** Who sent the invitation to this space, if there is one. */
+    public Optional<Long> hostOf(long space) {
+        return Optional.ofNullable(hosts.get(space));
+    }
+
+    /** @param giver is remembered only for an invitation */
+    public Roles with(long space, Role role, long giver) {
         long[] others = without(space).entries;
         int index = indexOf(space);
         long[] changed = Arrays.copyOf(others, others.length + 1);
         System.arraycopy(others, index, changed, index + 1, others.length - index);
         changed[index] = space << ROLE_BITS | role.code();
-        return new Roles(changed);
+        var changedHosts = new HashMap<>(hostsWithout(space));
+        if (!role.isInSpace()) {
+            changedHosts.put(space, giver);
+        }
+        return new Roles(changed, changedHosts);
     }
 
     public Roles without(long space) {
@@ -47,13 +63,17 @@ public final class Roles {
         }
         long[] changed = Arrays.copyOf(entries, entries.length - 1);
         System.arraycopy(entries, index + 1, changed, index, changed.length - index);
-        return new Roles(changed);
+        return new Roles(changed, hostsWithout(space));
+    }
+
+    private Map<Long, Long> hostsWithout(long space) {
+        var others = new HashMap<>(hosts);
+        others.remove(space);
+        return others;
     }
 
     public int invitationCount() {
-        return (int) Arrays.stream(entries)
-                .filter(entry -> !roleOf(entry).isInSpace())
-                .count();
+        return hosts.size();
     }
 
     public int spaceCount() {
@@ -86,23 +106,30 @@ public final class Roles {
 
     public static Roles decode(Decoder in) {
         var entries = new long[in.varint(MAX_SPACES + MAX_INVITATIONS)];
+        var hosts = new HashMap<Long, Long>();
         for (int i = 0; i < entries.length; i++) {
             entries[i] = in.varint();
             require(i == 0 || spaceOf(entries[i - 1]) < spaceOf(entries[i]), "roles are not in order of space");
+            if (!roleOf(entries[i]).isInSpace()) {
+                hosts.put(spaceOf(entries[i]), in.varint());
+            }
         }
-        return new Roles(entries);
+        return new Roles(entries, hosts);
     }
 
     public void encode(Encoder out) {
         out.varint(entries.length);
         for (long entry : entries) {
             out.varint(entry);
+            if (!roleOf(entry).isInSpace()) {
+                out.varint(Objects.requireNonNull(hosts.get(spaceOf(entry))));
+            }
         }
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Roles roles && Arrays.equals(entries, roles.entries);
+        return other instanceof Roles roles && Arrays.equals(entries, roles.entries) && hosts.equals(roles.hosts);
     }
 
     @Override

@@ -8,7 +8,8 @@ import coop.tidewater.protocol.wire.Encoder;
  * The top of the state. Each kind of record is a dense array, numbered in order of creation, under an RFC 6962 tree. A
  * record is absent exactly if its number is not below its array's count. The governance array holds one record.
  */
-public record StateSummary(Extent accounts, Extent spaces, Extent posts, Extent governance) {
+public record StateSummary(
+        Extent accounts, Extent spaces, Extent posts, Extent governance, Extent coops, Extent numberPages) {
     private static final String DOMAIN = "commons/state/1";
 
     public record Extent(long count, Hash root) {
@@ -23,13 +24,19 @@ public record StateSummary(Extent accounts, Extent spaces, Extent posts, Extent 
 
     /** A block's state root. */
     public Hash root() {
-        var out = new Encoder(192).text(DOMAIN);
+        var out = new Encoder(256).text(DOMAIN);
         encode(out);
         return Hash.of(out);
     }
 
     public static StateSummary decode(Decoder in) {
-        return new StateSummary(Extent.decode(in), Extent.decode(in), Extent.decode(in), Extent.decode(in));
+        return new StateSummary(
+                Extent.decode(in),
+                Extent.decode(in),
+                Extent.decode(in),
+                Extent.decode(in),
+                Extent.decode(in),
+                Extent.decode(in));
     }
 
     public void encode(Encoder out) {
@@ -37,5 +44,7 @@ public record StateSummary(Extent accounts, Extent spaces, Extent posts, Extent 
         spaces.encode(out);
         posts.encode(out);
         governance.encode(out);
+        coops.encode(out);
+        numberPages.encode(out);
     }
 }

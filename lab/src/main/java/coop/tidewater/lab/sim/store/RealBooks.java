@@ -209,7 +209,7 @@ public final class RealBooks implements Books {
     @Override
     public Fate fate(Action action) {
         return switch (ledger.standing(action)) {
-            case OPEN, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> new Fate.Open();
+            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> new Fate.Open();
             case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                 ledger.receipt(action.id()).map(RealBooks::verified).orElseGet(() -> closed(action));
         };

@@ -1,0 +1,146 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Usage;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
+import coop.tidewater.protocol.state.UsedNumbers;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/**
+ * Whether an action's signer and co-op can afford it, and from which allowance. It changes nothing: an entry node asks it
+ * of the certified state, and the rules at the action's place in the order.
+ *
+ * <p>The rules allow an overdraft, and entry nodes do not. So what was on its way when a limit was reached still takes
+ * its position and is paid for, and a flood shuts the door on its sender until all of it has been refilled.
+ */
+public final class Charge {
+    private static final long MAX_OVERDRAFT_BYTES = 16 << 20;
+
+    private final Action action;
+    private final Budget budget;
+    private final Governance governance;
+    private final Usage own;
+    private final Usage coops;
+    private final long signersMemoryBytes;
+    private final boolean addsPage;
+
+    public Charge(
+            Action action,
+            Account signer,
+            Coop coop,
+            Governance governance,
+            LongFunction<NumberPage> pages,
+            long timeMillis) {
+        this.action = action;
+        this.budget = coop.budget();
+        this.governance = governance;
+        this.own = signer.usage().at(timeMillis, budget::ofAccount);
+        this.coops = coop.usageAt(timeMillis);
+        this.signersMemoryBytes = Prices.signersMemoryBytes(action.operation(), signer);
+        this.addsPage = signer.used().needsPageFor(action.number(), pages)
+                && signer.used().pageCount() < maxPages(budget);
+    }
+
+    /** Pages have a share of the co-op's memory to themselves, so that an account's spaces never cost it a payment. */
+    public static long maxPages(Budget budget) {
+        return Math.min(UsedNumbers.MAX_PAGES, budget.ofAccount(Quota.MEMORY).bytes() / Prices.NUMBER_PAGE_BYTES);
+    }
+
+    /** Why an entry node should not take the action, if it should not. */
+    public Optional<OverQuota> refusal() {
+        return excess(false)
+                .filter(over -> fallback(over).isEmpty())
+                .map(over -> Prices.isEssential(action.operation())
+                        ? reserveExcess(1).orElse(over)
+                        : over);
+    }
+
+    /** Why the rules would pass the action over, if they would. */
+    public Optional<OverQuota> obstacle() {
+        return allowance().isPresent() ? Optional.empty() : refusal();
+    }
+
+    /** The allowance that pays for the action in the order; empty if it takes no position. */
+    Optional<Quota> allowance() {
+        Optional<Quota> usual = Optional.of(Prices.allowanceFor(action.operation()));
+        Optional<OverQuota> over = excess(false);
+        if (over.isEmpty()) {
+            return usual;
+        }
+        return fallback(over.get()).or(() -> excess(true).isEmpty() ? usual : Optional.empty());
+    }
+
+    /** Whether its number gets a new page. An essential action that cannot have one retires old numbers instead. */
+    boolean addsPage() {
+        return addsPage && memoryExcess().isEmpty();
+    }
+
+    private Optional<OverQuota> excess(boolean withOverdraft) {
+        Quota usual = Prices.allowanceFor(action.operation());
+        return memoryExcess()
+                .or(() -> excess(usual, false, withOverdraft))
+                .or(() -> excess(Quota.FAILURES, false, withOverdraft))
+                .or(() -> excess(usual, true, withOverdraft))
+                .or(() -> excess(Quota.FAILURES, true, withOverdraft));
+    }
+
+    private Optional<OverQuota> memoryExcess() {
+        long coopsBytes = signersMemoryBytes
+                + Prices.coopsMemoryBytes(action.operation())
+                + (addsPage ? Prices.NUMBER_PAGE_BYTES : 0);
+        if (signersMemoryBytes > 0
+                && own.of(Quota.MEMORY) + signersMemoryBytes
+                        > budget.ofAccount(Quota.MEMORY).bytes()) {
+            return Optional.of(new OverQuota(Quota.MEMORY, false, 0));
+        }
+        return coopsBytes > 0
+                        && coops.of(Quota.MEMORY) + coopsBytes > budget.memory().bytes()
+                ? Optional.of(new OverQuota(Quota.MEMORY, true, 0))
+                : Optional.empty();
+    }
+
+    /** Any room at all is enough, so that a large action cannot be kept waiting by a stream of small ones. */
+    private Optional<OverQuota> excess(Quota quota, boolean isCoops, boolean withOverdraft) {
+        Limit limit = isCoops ? budget.ofCoop(quota) : budget.ofAccount(quota);
+        long overdraft = withOverdraft ? Math.min(limit.bytes(), MAX_OVERDRAFT_BYTES) : 0;
+        return excess(quota, isCoops, limit, (isCoops ? coops : own).of(quota) - limit.bytes() - overdraft);
+    }
+
+    private Optional<OverQuota> reserveExcess(int divisor) {
+        Limit limit = budget.ofAccount(Quota.RESERVE);
+        return excess(Quota.RESERVE, false, limit, own.of(Quota.RESERVE) - limit.bytes() / divisor);
+    }
+
+    private static Optional<OverQuota> excess(Quota quota, boolean isCoops, Limit limit, long beyondBytes) {
+        return beyondBytes < 0
+                ? Optional.empty()
+                : Optional.of(new OverQuota(quota, isCoops, limit.secondsToRefill(beyondBytes + 1)));
+    }
+
+    /**
+     * What still works over a quota. An operator governs whatever its members have spent. Anyone's essential actions go to
+     * the reserve, and so do a few payments that others in the co-op have crowded out; but those get only half of it.
+     */
+    private Optional<Quota> fallback(OverQuota over) {
+        boolean isCrowdedOut = over.isCoops() && over.quota() != Quota.MEMORY;
+        if (Prices.isEssential(action.operation())) {
+            return isCrowdedOut && governance.seatOperatedBy(action.signer()).isPresent()
+                    ? Optional.of(Quota.PERSONAL)
+                    : reserve(1);
+        }
+        return isCrowdedOut && action.operation() instanceof Operation.Transfer ? reserve(2) : Optional.empty();
+    }
+
+    private Optional<Quota> reserve(int divisor) {
+        return reserveExcess(divisor).isEmpty() ? Optional.of(Quota.RESERVE) : Optional.empty();
+    }
+}

@@ -1,0 +1,81 @@
+package coop.tidewater.protocol.quota;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/**
+ * What a co-op may consume. The operators change it by vote.
+ *
+ * @param weight its share of a busy node's capacity, relative to the other co-ops'; at the founding, its membership
+ */
+public record Budget(int weight, Limit memory, Limit business, Limit personal) {
+    private static final long KIB = 1 << 10;
+    private static final long MIB = 1 << 20;
+    private static final long GIB = 1 << 30;
+
+    /** Every co-op has this much, and a newly admitted one no more. It lets one account be far busier than the rest. */
+    public static final Budget BASE =
+            new Budget(1, new Limit(512 * KIB, 0), new Limit(GIB, MIB), new Limit(128 * MIB, MIB));
+
+    /** The founders divide this by membership. It follows from the nodes' heap and the expected load (docs/QUOTAS.md). */
+    private static final Budget DIVIDED =
+            new Budget(1, new Limit(GIB, 0), new Limit(64 * GIB, 6 * GIB), new Limit(32 * GIB, 6 * GIB));
+
+    private static final Limit ACCOUNT_PERSONAL = new Limit(8 * MIB, 128 * KIB);
+    private static final Limit ACCOUNT_RESERVE = new Limit(8 * KIB, 64);
+    private static final Limit NOTHING = new Limit(0, 0);
+
+    public Budget {
+        require(weight >= 1, "a co-op's weight is at least 1");
+        require(memory.refillBytesPerHour() == 0, "a memory budget does not refill");
+    }
+
+    /** For a co-op with so many of all the founding members. */
+    public static Budget founding(int members, long allMembers) {
+        return new Budget(
+                Math.max(1, members),
+                share(BASE.memory, DIVIDED.memory, members, allMembers),
+                share(BASE.business, DIVIDED.business, members, allMembers),
+                share(BASE.personal, DIVIDED.personal, members, allMembers));
+    }
+
+    private static Limit share(Limit base, Limit divided, long members, long allMembers) {
+        return new Limit(
+                base.bytes() + divided.bytes() / allMembers * members,
+                base.refillBytesPerHour() + divided.refillBytesPerHour() / allMembers * members);
+    }
+
+    public Budget withMemoryBytes(long bytes) {
+        return new Budget(weight, new Limit(bytes, 0), business, personal);
+    }
+
+    public Limit ofCoop(Quota quota) {
+        return switch (quota) {
+            case MEMORY -> memory;
+            case BUSINESS -> business;
+            case PERSONAL, FAILURES -> personal;
+            case RESERVE -> NOTHING;
+        };
+    }
+
+    /** Any account may be the treasury, so each can hold a payout's burst; but it refills far slower than its co-op. */
+    public Limit ofAccount(Quota quota) {
+        return switch (quota) {
+            case MEMORY -> new Limit(memory.bytes() / 16, 0);
+            case BUSINESS -> new Limit(business.bytes() / 4, business.refillBytesPerHour() / 32);
+            case PERSONAL, FAILURES -> ACCOUNT_PERSONAL;
+            case RESERVE -> ACCOUNT_RESERVE;
+        };
+    }
+
+    public static Budget decode(Decoder in) {
+        return new Budget(in.varint(Integer.MAX_VALUE), new Limit(in.varint(), 0), Limit.decode(in), Limit.decode(in));
+    }
+
+    public void encode(Encoder out) {
+        business.encode(out.varint(weight).varint(memory.bytes()));
+        personal.encode(out);
+    }
+}

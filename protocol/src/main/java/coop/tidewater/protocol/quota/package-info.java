@@ -1,0 +1,6 @@
+/**
+ * What a co-op and its accounts may consume (docs/QUOTAS.md). A co-op's voted {@link Budget} gives it, and each of its
+ * accounts, a {@link Limit} for each {@link Quota}. Their records hold their {@link Usage}; whoever has reached a limit
+ * is {@link OverQuota}.
+ */
+package coop.tidewater.protocol.quota;

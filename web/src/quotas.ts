@@ -1,0 +1,27 @@
+/** What a co-op and its accounts may consume, and have consumed (PROTOCOL.md, section 6; QUOTAS.md). */
+import { choice, type Decoded, flag, record, varint } from "./wire.ts";
+
+const Quota = choice(["memory", "business", "personal", "failures", "reserve"] as const);
+const Limit = record({ bytes: varint, refillPerHour: varint });
+
+export const Budget = record({ weight: varint, memory: varint, business: Limit, personal: Limit });
+
+export const Usage = record({
+  second: varint,
+  memory: varint,
+  business: varint,
+  personal: varint,
+  failures: varint,
+  reserve: varint,
+});
+
+export const Coop = record({
+  budget: Budget,
+  usage: Usage,
+  heaviest: record({ account: varint, quota: Quota, percent: varint, time: varint }),
+});
+export type Coop = Decoded<typeof Coop>;
+
+/** `retryAfterSeconds` is 0 if waiting does not help. */
+export const OverQuota = record({ quota: Quota, isCoops: flag, retryAfterSeconds: varint });
+export type OverQuota = Decoded<typeof OverQuota>;
