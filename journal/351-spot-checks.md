@@ -20,5 +20,7 @@ signatures, and now 41.6%.
 Fewer than a third cannot use this to halt anyone: among f + 1 vouchers one is honest, and has checked those very bytes. The mutants
 `vouched-for-by-a-third` and `vouch-for-any-fork` guard that. A node's own events are not sampled, since it checked them as they came in.
 
+**Found on the way.** A node with `checking = all` sent no vouches, but still counted those of others, and f + 1 of them called off its own check. It now ignores them.
+
 **Left open.** The forged block may still be certified by the nodes that did not sample it, and a halted node that is restarted catches up with it. The
 alarm is for people to act on. Nodes do not pass the forgery on to one another, which would let every honest node halt before it signs.

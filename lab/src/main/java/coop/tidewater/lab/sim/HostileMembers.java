@@ -53,7 +53,7 @@ record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSe
 
     private Action action(World world, long nowMicros, RandomGenerator random) {
         int people = world.plan().population().people();
-        long signer = people + random.nextInt(Foundation.HOSTILE_MEMBERS);
+        long signer = (long) people + random.nextInt(Foundation.HOSTILE_MEMBERS);
         long number = switch (abuse) {
             case SCATTERED_NUMBERS -> random.nextLong(Action.MAX_NUMBER);
             case HIGHEST_NUMBERS -> Action.MAX_NUMBER - random.nextInt(1_000);
