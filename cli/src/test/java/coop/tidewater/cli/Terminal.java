@@ -14,11 +14,14 @@ import java.util.concurrent.ThreadLocalRandom;
 record Terminal(Path folder) {
     record Result(int exitCode, String output) {}
 
-    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. */
+    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. Tests that run side by side each have a lane. */
     static Ports freePorts(int nodes) {
         while (true) {
             try {
-                return Ports.claim(ThreadLocalRandom.current().nextInt(20_000, 30_000), nodes);
+                int lane = Integer.getInteger(
+                        "commons.lane", ThreadLocalRandom.current().nextInt(10));
+                return Ports.claim(
+                        10_000 + 2_000 * lane + ThreadLocalRandom.current().nextInt(900), nodes);
             } catch (CommandException taken) {
                 // Try others.
             }

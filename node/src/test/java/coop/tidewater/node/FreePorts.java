@@ -7,10 +7,14 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Ports from below the range that the system gives to outgoing connections, which could otherwise take one. */
+/** Ports from below the range that the system gives to outgoing connections, which could otherwise take one. Tests that
+ * run side by side each have a lane. */
 public final class FreePorts {
-    private static final AtomicInteger NEXT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+    private static final AtomicInteger NEXT = new AtomicInteger(10_000
+            + 2_000
+                    * Integer.getInteger(
+                            "commons.lane", ThreadLocalRandom.current().nextInt(10))
+            + ThreadLocalRandom.current().nextInt(1_000));
 
     private FreePorts() {}
 

@@ -12,12 +12,16 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Ports {
     private static final int FIRST = 12_000;
     private static final int COUNT = 20_000;
+    private static final int LANE = 2_000;
 
     private Ports() {}
 
     static List<Address> free(int wanted) throws IOException {
         List<Address> addresses = new ArrayList<>();
-        int offset = ThreadLocalRandom.current().nextInt(COUNT);
+        // Tests that run side by side are each given a lane, since a port is free again while its node is down.
+        int lane =
+                Integer.getInteger("commons.lane", ThreadLocalRandom.current().nextInt(COUNT / LANE));
+        int offset = lane * LANE + ThreadLocalRandom.current().nextInt(LANE / 2);
         for (int tried = 0; tried < COUNT && addresses.size() < wanted; tried++) {
             int port = FIRST + (offset + tried) % COUNT;
             if (isFree(port)) {

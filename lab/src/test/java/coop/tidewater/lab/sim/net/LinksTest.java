@@ -92,6 +92,27 @@ class LinksTest {
     }
 
     @Test
+    void aFullQueueClosesItsLinkAndLosesAllThatHadNotLeft() {
+        connect(new Conditions(0, 0, 8, 8));
+        ports.getFirst().queueLimits().add(100_000);
+        for (int burst = 0; burst < 3; burst++) {
+            send(10, 10_000);
+            passSeconds(1);
+        }
+        assertThat(numbers).as("what has left counts no more").hasSize(30);
+
+        send(11, 10_000);
+        passSeconds(1);
+        assertThat(numbers).hasSize(30);
+        assertThat(disconnections).isEqualTo(2);
+
+        ports.getFirst().queueLimits().add(1_000);
+        send(1, 10_000);
+        passSeconds(3);
+        assertThat(numbers).as("a new link takes one message of any size").hasSize(31);
+    }
+
+    @Test
     void aLossHoldsUpAllThatFollowsAndLosesNothing() {
         connect(Conditions.TARGET.withLoss(0.2));
         send(100, 100);
