@@ -48,17 +48,25 @@ test("a new member is enrolled, is paid, pays, posts and checks a receipt", asyn
 });
 
 test("the same when their node is killed with their payment in its hands", async ({ browser, network }) => {
-  const own = await Relay.before(network.urls[0]);
-  let kills = 0;
-  own.conduct = {
-    onAction() {
-      if (kills++ === 0) setTimeout(() => network.signal(0, "SIGKILL"), 30);
-      return false;
-    },
-  };
-  await firstDay(browser, network, [own.url, ...network.urls.slice(1)]);
-  expect(kills).toBeGreaterThan(0);
-  await expect(fetch(String(network.urls[0]))).rejects.toThrow();
+  // The page may have moved to any node by then, so it is whichever is first handed an action.
+  const relays = await Promise.all(network.urls.map(Relay.before));
+  let victim: number | undefined;
+  relays.forEach((relay, node) => {
+    relay.conduct = {
+      onAction() {
+        if (victim === undefined) setTimeout(() => network.signal(node, "SIGKILL"), 30);
+        victim ??= node;
+        return node !== victim;
+      },
+    };
+  });
+  await firstDay(
+    browser,
+    network,
+    relays.map(({ url }) => url),
+  );
+  expect(victim).toBeDefined();
+  await expect(fetch(String(network.urls[Number(victim)]))).rejects.toThrow();
 });
 
 test("the same when their node forges its answers", async ({ browser, network }) => {

@@ -30,6 +30,9 @@ test("without two thirds a payment waits, outlives a reload, and is then made on
   await alice.pay("1-95", 10);
   await expect(alice.log).toContainText(/Waiting: Pay 10 credits.*The node at .* Do not do it again/);
 
+  await alice.pay("1-95", 10);
+  await expect(alice.page.getByRole("alert")).toContainText("the very same already");
+
   await alice.page.reload();
   await expect(alice.log).toContainText("Waiting: Pay 10 credits");
   network.signal(2, "SIGCONT");
@@ -37,6 +40,21 @@ test("without two thirds a payment waits, outlives a reload, and is then made on
   await expect(alice.log).toContainText("Saved: Pay 10 credits");
   await expect(alice.balance).toHaveText("990 credits");
   await expect(alice.statement).toHaveCount(1);
+});
+
+test("a device whose clock is a day ahead is told that answers seem old, and pays all the same", async ({
+  browser,
+  network,
+}) => {
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  await alice.page.addInitScript("{ const real = Date.now; Date.now = () => real() + 24.5 * 3600e3 }");
+  await alice.page.reload();
+  await expect(alice.page.getByText(/the newest is 24 hours old.*clock is ahead/)).toBeVisible();
+  await expect(alice.page.getByText("Out of date: 24 hours old")).toBeVisible();
+
+  await alice.pay("1-95", 10);
+  await expect(alice.log).toContainText("Saved: Pay 10 credits");
+  await expect(alice.balance).toHaveText("990 credits");
 });
 
 test("the network page shows famous witnesses, the wait and who is missing, though one node sends nonsense", async ({

@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { Client, type Query, type Reading, type Setback, type Trying } from "../src/index.ts";
+import { Client, MAX_AGE_MILLIS, type Query, type Reading, type Setback, type Trying } from "../src/index.ts";
 import { Shelf } from "./shelf.ts";
 
 const chosen = new Shelf();
@@ -10,6 +10,8 @@ export class Connection {
   readonly shelf: Shelf;
   /** Set while no node gives an answer that holds. */
   readonly trouble = signal<Setback | undefined>(undefined);
+  /** Set while the newest answer's time is far from this device's clock: by how much it is older. */
+  readonly ageMillis = signal<number | undefined>(undefined);
   readonly liars = signal<readonly string[]>([]);
 
   /** For whatever is asked again soon anyway: each node gets one try. */
@@ -43,11 +45,13 @@ export class Connection {
   }
 
   async readAll<T>(asked: readonly Query<T>[]): Promise<Reading<T>[]> {
-    const readings = await this.client.readAll(asked, this.once).catch((error) => {
+    const readings = await this.client.readNewest(asked, this.once).catch((error) => {
       this.trouble.value = error.last;
       throw error;
     });
     this.trouble.value = undefined;
+    const age = Date.now() - Number(readings[0]?.time);
+    this.ageMillis.value = Math.abs(age) > MAX_AGE_MILLIS ? age : undefined;
     this.keepPosition();
     return readings;
   }

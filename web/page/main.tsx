@@ -14,7 +14,7 @@ import { Network } from "./views/network.tsx";
 import { Settings } from "./views/settings.tsx";
 import { SpaceView } from "./views/space.tsx";
 import { Spaces } from "./views/spaces.tsx";
-import { hostOf, setbackWords } from "./words.ts";
+import { ageWarning, hostOf, setbackWords } from "./words.ts";
 
 const TABS = { account: "Account", spaces: "Spaces", check: "Check", network: "Network", settings: "Settings" };
 
@@ -48,7 +48,7 @@ function Frame({ children }: { children: ComponentChildren }) {
   );
 }
 
-function Warnings({ connection: { trouble, liars } }: { connection: Connection }) {
+function Warnings({ connection: { trouble, ageMillis, liars } }: { connection: Connection }) {
   return (
     <div role="status">
       {trouble.value && (
@@ -56,6 +56,7 @@ function Warnings({ connection: { trouble, liars } }: { connection: Connection }
           No node is answering, so what you see may be out of date. {setbackWords(trouble.value)} Still trying.
         </p>
       )}
+      {ageMillis.value !== undefined && <p class="notice">{ageWarning(ageMillis.value)}</p>}
       {liars.value.length > 0 && (
         <p class="notice bad">
           Answers from {liars.value.map(hostOf).join(", ")} failed their checks, and were thrown away. Please tell your

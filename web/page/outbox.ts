@@ -5,9 +5,10 @@ import {
   actionId,
   decode,
   type Entry,
+  equal,
   fromHex,
   type Member,
-  type Operation,
+  Operation,
   type Setback,
   toHex,
 } from "../src/index.ts";
@@ -43,7 +44,17 @@ export class Outbox {
 
   /** Returns once the action is on its way. If it fails, nothing was sent. */
   async send(operation: Operation): Promise<void> {
-    for (const action of this.#stored()) this.member.reserve(action);
+    for (const action of this.#stored()) {
+      this.member.reserve(action);
+      const hasExpired = this.errands.value.some(
+        ({ id, fate }) => fate.kind === "expired" && id === toHex(actionId(action)),
+      );
+      if (!hasExpired && equal(Operation.encode(action.operation), Operation.encode(operation))) {
+        throw new Error(
+          "You have asked for the very same already, and it may yet be done. See what comes of that first.",
+        );
+      }
+    }
     const action = await this.member.sign(operation, this.connection.once);
     this.shelf.set(toHex(actionId(action)), toHex(Action.encode(action)));
     this.errands.value = this.errands.value.filter(({ fate }) => fate.kind !== "receipted");

@@ -1,5 +1,14 @@
 /** Everything that the protocol can say, in words for members. */
-import { accountName, Malformed, NoAnswer, type Operation, type Reason, Unproved, type Verdict } from "../src/index.ts";
+import {
+  accountName,
+  Malformed,
+  NoAnswer,
+  type Operation,
+  type Reason,
+  type Setback,
+  Unproved,
+  type Verdict,
+} from "../src/index.ts";
 
 export const figure = (number: bigint | number) => number.toLocaleString("en");
 export const counted = (number: bigint | number, thing: string) =>
@@ -10,6 +19,17 @@ export const sentence = (words: string) => `${words.charAt(0).toUpperCase()}${wo
 
 export const when = (millis: bigint) =>
   new Date(Number(millis)).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export function span(millis: number): string {
+  const units = { day: 86_400_000, hour: 3_600_000, minute: 60_000 };
+  const [unit, size] = Object.entries(units).find(([, each]) => millis >= 2 * each) ?? ["second", 1_000];
+  return counted(Math.floor(millis / size), unit);
+}
+
+export const ageWarning = (millis: number) =>
+  millis > 0
+    ? `No node has a current answer: the newest is ${span(millis)} old. The nodes that were asked lag or lie, or the network stands still, or this device's clock is ahead.`
+    : `The newest answer is dated ${span(-millis)} from now. Either this device's clock is behind, or the network's is ahead.`;
 
 export function operationWords(operation: Operation): string {
   switch (operation.kind) {
@@ -79,14 +99,20 @@ const SETBACKS: Partial<Record<Reason, string>> = {
   "too-many": "asks us to slow down",
   overloaded: "is busy, or cannot reach enough of the others",
   "not-ready": "is starting or catching up",
+  outdated: "has only an old answer",
   behind: "has fallen behind",
   "already-used": "has no receipt for it",
   "not-found": "no longer keeps that",
   "outcome-unknown": "has no word of it yet",
 };
 
-export const setbackWords = ({ node, reason }: { node: string; reason: Reason }) =>
-  `The node at ${hostOf(node)} ${SETBACKS[reason] ?? "would not take it"}.`;
+export function setbackWords({ node, reason, overQuota }: Setback): string {
+  if (!overQuota) return `The node at ${hostOf(node)} ${SETBACKS[reason] ?? "would not take it"}.`;
+  const { isCoops, quota, retryAfterSeconds } = overQuota;
+  const outlook =
+    retryAfterSeconds > 0n ? `has room again in ${span(1000 * Number(retryAfterSeconds))}` : "does not refill";
+  return `The node at ${hostOf(node)} says that your ${isCoops ? "co-op" : "account"}'s ${quota} quota is used up, and ${outlook}.`;
+}
 
 export function complaint(error: unknown): string {
   if (error instanceof NoAnswer) return `No node could be asked, so nothing was done. ${setbackWords(error.last)}`;

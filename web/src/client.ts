@@ -1,14 +1,19 @@
 import { Action } from "./actions.ts";
-import { Failover, type Trying } from "./failover.ts";
+import type { Header } from "./blocks.ts";
+import { Nodes, type Try, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
+import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import type { AnyEntry, Receipt } from "./receipts.ts";
-import { ActionClosed, NoAnswer, Setback } from "./setback.ts";
+import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
 
-/** An answer this old is still true of its position, but the next question goes to another node. */
-const STALE_MILLIS = 30_000;
+/** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
+export const MAX_AGE_MILLIS = 30_000;
+/** How long a current answer is sought once there is an old one. A wrong clock makes every answer seem old. */
+const SEARCH_FOR_CURRENT_MILLIS = 3_000;
+const LATEST_TIME = 2n ** 63n - 1n;
 
 export interface ClientOptions {
   /** The network id in hexadecimal: the only thing that is trusted. */
@@ -17,17 +22,21 @@ export interface ClientOptions {
   readonly nodes: readonly string[];
   /** The highest position seen in an earlier run, so that reads do not go backward across a restart. */
   readonly position?: bigint;
+  /** No node's silence is acted on sooner. Raise it if you keep thousands of actions open. */
+  readonly leastPatienceMillis?: number;
 }
 
 /** Submits and reads through any node that answers, and returns only what it has verified (PROTOCOL.md, section 8). */
 export class Client {
   readonly verifier: Verifier;
-  readonly nodes: Failover;
+  readonly nodes: Nodes;
   #position: bigint;
+  #newestBlockTime = 0n;
 
-  constructor({ network, nodes, position = 0n }: ClientOptions) {
+  constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
-    this.nodes = new Failover([...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier)));
+    const links = [...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier));
+    this.nodes = new Nodes(links, leastPatienceMillis);
     this.#position = position;
   }
 
@@ -38,54 +47,77 @@ export class Client {
 
   /**
    * Sends the same bytes to node after node until one proves what became of them. A receipt says that the action has a
-   * position; its verdict says whether the rules allowed it. After `NoAnswer`, submit the same action again.
+   * position; its verdict says whether the rules allowed it. A refusal is only a node's word, so it fails
+   * in two ways only: with `ActionClosed`, which is proved, or with `OutcomeUnknown`.
    */
   async submit(action: Action, trying: Trying = {}): Promise<Receipt> {
-    const request = { kind: "submit", action: Action.encode(action) } as const;
-    const askedSinceUsed = new Set<NodeLink>();
-    const attempt = async (link: NodeLink, signal: AbortSignal): Promise<Receipt | ActionClosed> => {
-      if (askedSinceUsed.size === this.nodes.links.length) return new ActionClosed("already-used");
-      if (askedSinceUsed.size > 0) askedSinceUsed.add(link);
-      const [claim] = (await link.ask([request], signal)) as [Claim];
+    const bytes = Action.encode(action);
+    const ask = async (link: NodeLink, attempt: Try): Promise<Receipt | ActionClosed> => {
+      const request = { kind: attempt.isRepeat ? "repeat" : "submit", action: bytes } as const;
+      const [claim] = (await link.ask([request], attempt)) as [Claim];
       if (claim.reply.kind === "receipt") return this.#receiptOf(action, claim);
-      if (this.#closureOf(action, claim) === "expired") return new ActionClosed("expired");
-      // This node may be keeping the receipt back, so every other one is asked for it.
-      askedSinceUsed.add(link);
-      throw new Setback(link.address, "already-used", "it has no receipt to show");
+      const closed = new ActionClosed(this.#closureOf(action, claim));
+      if (closed.how === "expired") return closed;
+      // This node may be keeping the receipt back, so others are asked for it.
+      throw new SecondBest(link.address, "already-used", closed, claim.anchor.header.height, Infinity);
     };
-    const result = await this.nodes.run(attempt, trying).catch((error) => {
-      throw error instanceof NoAnswer && askedSinceUsed.size > 0 ? new ActionClosed("already-used") : error;
+    const result = await this.nodes.run(ask, trying, "action").catch((error) => {
+      throw error instanceof NoAnswer ? new OutcomeUnknown(action, error.last) : error;
     });
     if (result instanceof ActionClosed) throw result;
     return result;
   }
 
+  /** Fails with `Outdated` if no node proves an answer younger than `MAX_AGE_MILLIS`. */
   async read<T>(query: Query<T>, trying: Trying = {}): Promise<Reading<T>> {
     return (await this.readAll([query], trying))[0] as Reading<T>;
   }
 
   /** Several reads in one exchange. Each reports its own position. */
   readAll<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
-    return this.nodes.run(async (link, signal) => {
+    return this.nodes.run(async (link, attempt) => {
       const minPosition = this.#position;
       const claims = await link.ask(
         asked.map(({ question }) => ({ kind: "read", question, minPosition })),
-        signal,
+        attempt,
       );
-      return claims.map(({ reply, anchor }, index) => {
+      const readings = claims.map(({ reply, anchor }, index) => {
         prove(reply.kind === "value", "reply", "the reply does not answer the question");
         const reading = this.verifier.checkAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition);
-        if (Date.now() - Number(reading.time) > STALE_MILLIS) this.nodes.turnFrom(link);
-        this.#saw(reading.position);
+        this.#saw(anchor.header);
         return reading;
       });
+      const { height, time } = claims
+        .map(({ anchor }) => anchor.header)
+        .reduce((oldest, each) => (each.height < oldest.height ? each : oldest));
+      const age = Math.max(Date.now(), Number(this.#newestBlockTime)) - Number(time);
+      if (age <= MAX_AGE_MILLIS) return readings;
+      throw new SecondBest(link.address, "outdated", new Outdated(readings, age), height, SEARCH_FOR_CURRENT_MILLIS);
     }, trying);
+  }
+
+  /** The same, but it gives the newest answers however old they are. Show their time with them. */
+  readNewest<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
+    return this.readAll(asked, trying).catch((error) => {
+      if (error instanceof Outdated) return error.readings;
+      throw error;
+    });
+  }
+
+  /**
+   * An expiry that is at least that far off, whether our clock is wrong or the ledger's. It also makes an action's bytes
+   * new, whatever a node has shown us, so it takes some of our clock even when block time is ahead and may stand still.
+   */
+  expiryAfter(lifeMillis: number): bigint {
+    const [own, life] = [BigInt(Date.now()), BigInt(lifeMillis)];
+    const expiry = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
+    return expiry < LATEST_TIME ? expiry : LATEST_TIME;
   }
 
   /** Checks a receipt, wherever it came from, and keeps later reads from going behind it. */
   accept(entry: AnyEntry): void {
     this.verifier.checkEntry(entry);
-    this.#saw(entry.receipt.block.header.position);
+    this.#saw(entry.receipt.block.header);
   }
 
   #receiptOf(action: Action, { reply, anchor: { header, certificate } }: Claim): Receipt {
@@ -108,7 +140,8 @@ export class Client {
     return "expired";
   }
 
-  #saw(position: bigint): void {
+  #saw({ position, time }: Header): void {
+    if (time > this.#newestBlockTime) this.#newestBlockTime = time;
     if (position > this.#position) this.#position = position;
   }
 }

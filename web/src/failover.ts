@@ -1,72 +1,182 @@
 import type { NodeLink } from "./node.ts";
-import { NoAnswer, Setback } from "./setback.ts";
+import { type Failover, FailoverPolicy, type Kind } from "./policy.ts";
+import { NoAnswer, SecondBest, Setback } from "./setback.ts";
 
-const FIRST_TRY_MILLIS = 4_000;
-const LONGEST_TRY_MILLIS = 32_000;
-const PAUSE_BETWEEN_LAPS_MILLIS = 1_000;
 const DEFAULT_PATIENCE_MILLIS = 60_000;
+/** A try that is overdue stays open, but not for ever. A node answers an action within 30 s, if only to say nothing. */
+const SILENT_TRY_MILLIS = 5_000;
+const LONGEST_TRY_MILLIS = 40_000;
+/** So many nodes are asked however little patience there is. */
+const LEAST_NODES_ASKED = 8;
+/** If this many have only a second best to offer, one of them is very likely honest. */
+const ENOUGH_NODES = 5;
 
 export interface Trying {
-  /** No try begins after this long, once every node has had one. */
+  /** No try begins after this long, once several nodes have had one. */
   readonly patienceMillis?: number;
   readonly signal?: AbortSignal;
   readonly onSetback?: (setback: Setback) => void;
 }
 
-/** Takes the nodes in turn, and stays with one for as long as it answers well. */
-export class Failover {
-  #current = 0;
+/** One try at one node. */
+export interface Try {
+  readonly signal: AbortSignal;
+  /** Whether other nodes may have the request too. */
+  readonly isRepeat: boolean;
+  /** To be called when the node shows that it has taken the request. */
+  readonly onTaken: () => void;
+}
 
-  constructor(readonly links: readonly NodeLink[]) {
+type Ask<T> = (link: NodeLink, attempt: Try) => Promise<T>;
+
+const now = () => Math.floor(performance.now());
+
+/** The nodes that a client knows, asked as the policy says. */
+export class Nodes {
+  readonly #policy: FailoverPolicy;
+
+  constructor(
+    readonly links: readonly NodeLink[],
+    leastPatienceMillis: number,
+  ) {
     if (links.length === 0) throw new RangeError("at least one node's address is needed");
+    this.#policy = new FailoverPolicy(links.length, links.length, leastPatienceMillis, Math.random() * 2 ** 31);
   }
 
   get current(): NodeLink {
-    return this.links[this.#current] as NodeLink;
+    return this.links[this.#policy.favourite(now())] as NodeLink;
   }
 
   turnFrom(link: NodeLink): void {
-    if (link === this.current) this.#current = (this.#current + 1) % this.links.length;
+    this.#policy.letDownBy(this.links.indexOf(link), now());
   }
 
-  async run<T>(attempt: (link: NodeLink, signal: AbortSignal) => Promise<T>, trying: Trying): Promise<T> {
-    const { patienceMillis = DEFAULT_PATIENCE_MILLIS, signal, onSetback } = trying;
-    const deadline = performance.now() + patienceMillis;
-    for (let lap = 0; ; lap++) {
-      // Each lap waits longer, so that a network that is merely slow is heard in the end.
-      const tryMillis = Math.min(FIRST_TRY_MILLIS * 2 ** lap, LONGEST_TRY_MILLIS);
-      const order = [...this.links.slice(this.#current), ...this.links.slice(0, this.#current)];
-      for (const link of order) {
-        try {
-          return await within(tryMillis, signal, (limit) => attempt(link, limit));
-        } catch (error) {
-          signal?.throwIfAborted();
-          const setback = Setback.of(link.address, error);
-          this.turnFrom(link);
-          onSetback?.(setback);
-          const hasAskedAll = lap > 0 || link === order.at(-1);
-          if (hasAskedAll && performance.now() >= deadline) throw new NoAnswer(setback);
-        }
+  run<T>(ask: Ask<T>, trying: Trying, kind: Kind = "read"): Promise<T> {
+    return new Attempts(this.links, this.#policy.begin(kind, now()), ask, trying).result();
+  }
+}
+
+/** One request, until a node proves an answer or there is no more to hope for. */
+class Attempts<T> {
+  readonly #open = new Map<number, { readonly limit: AbortController; isReported?: boolean }>();
+  readonly #asked = new Set<number>();
+  /** Those that have failed since the first second best, and those that gave one. */
+  readonly #spent = new Set<number>();
+  readonly #offering = new Set<number>();
+  readonly #deadline: number;
+  #searchUntil = Infinity;
+  #secondBest: SecondBest | undefined;
+  #last: Setback | undefined;
+  #won: { readonly value: T } | undefined;
+  #wake = () => {};
+
+  constructor(
+    private readonly links: readonly NodeLink[],
+    private readonly failover: Failover,
+    private readonly ask: Ask<T>,
+    private readonly trying: Trying,
+  ) {
+    this.#deadline = now() + (trying.patienceMillis ?? DEFAULT_PATIENCE_MILLIS);
+  }
+
+  async result(): Promise<T> {
+    const wake = () => this.#wake();
+    this.trying.signal?.addEventListener("abort", wake);
+    try {
+      while (!this.#won) {
+        this.trying.signal?.throwIfAborted();
+        await this.#sleepUntil(this.#proceed());
       }
-      await pause(PAUSE_BETWEEN_LAPS_MILLIS);
+      return this.#won.value;
+    } finally {
+      this.trying.signal?.removeEventListener("abort", wake);
+      for (const { limit } of this.#open.values()) limit.abort();
+      this.#open.clear();
     }
+  }
+
+  /** Gives the time at which to look again. */
+  #proceed(): number {
+    const time = now();
+    const hasSearched =
+      this.#spent.size === this.links.length || this.#offering.size >= ENOUGH_NODES || time >= this.#searchUntil;
+    if (this.#secondBest && hasSearched) throw this.#secondBest.outcome;
+    const hasAskedEnough = this.#asked.size >= Math.min(this.links.length, LEAST_NODES_ASKED);
+    if (hasAskedEnough && time >= this.#deadline) {
+      if (this.#open.size === 0) throw this.#secondBest?.outcome ?? new NoAnswer(this.#last as Setback);
+      return this.#searchUntil;
+    }
+    if (time >= this.failover.due) this.#reportOverdue();
+    for (const node of this.failover.poll(time)) this.#send(node);
+    return Math.min(this.failover.due, this.#searchUntil, time < this.#deadline ? this.#deadline : Infinity);
+  }
+
+  #reportOverdue(): void {
+    for (const [node, attempt] of this.#open) {
+      if (!attempt.isReported) this.#report(new Setback(this.#link(node).address, "silent", "it is overdue"));
+      attempt.isReported = true;
+    }
+  }
+
+  async #send(node: number): Promise<void> {
+    const attempt = { limit: new AbortController() };
+    const endAfter = (millis: number) =>
+      setTimeout(() => attempt.limit.abort(new DOMException(`nothing within ${millis} ms`, "TimeoutError")), millis);
+    const [silent, longest] = [endAfter(SILENT_TRY_MILLIS * (1 + this.#asked.size)), endAfter(LONGEST_TRY_MILLIS)];
+    const isRepeat = this.#asked.size > 0;
+    const onTaken = () => {
+      clearTimeout(silent);
+      this.failover.acknowledged(node, now());
+    };
+    this.#asked.add(node);
+    this.#open.set(node, attempt);
+    try {
+      const value = await this.ask(this.#link(node), { signal: attempt.limit.signal, isRepeat, onTaken });
+      if (this.#open.delete(node) && !this.#won) {
+        this.failover.answered(node, now());
+        this.#won = { value };
+      }
+    } catch (error) {
+      if (this.#open.delete(node)) this.#failed(node, Setback.of(this.#link(node).address, error));
+    }
+    clearTimeout(silent);
+    clearTimeout(longest);
+    this.#wake();
+  }
+
+  #failed(node: number, setback: Setback): void {
+    this.failover.failed(node, setback.retryAfterMillis, now());
+    if (setback instanceof SecondBest) {
+      // A node that turned an action away before may have its receipt by now.
+      if (!this.#secondBest && setback.searchMillis === Infinity) this.#spent.clear();
+      if (!this.#secondBest || setback.height >= this.#secondBest.height) this.#secondBest = setback;
+      this.#searchUntil = Math.min(this.#searchUntil, now() + setback.searchMillis);
+      this.#offering.add(node);
+    }
+    this.#spent.add(node);
+    this.#report(setback);
+  }
+
+  #report(setback: Setback): void {
+    this.#last = setback;
+    this.trying.onSetback?.(setback);
+  }
+
+  #sleepUntil(time: number): Promise<void> {
+    return new Promise((resume) => {
+      const timer = setTimeout(resume, Math.min(time - now(), LONGEST_TRY_MILLIS));
+      this.#wake = () => {
+        clearTimeout(timer);
+        resume();
+      };
+    });
+  }
+
+  #link(node: number): NodeLink {
+    return this.links[node] as NodeLink;
   }
 }
 
 export function pause(millis: number): Promise<void> {
   return new Promise((resume) => setTimeout(resume, millis));
-}
-
-async function within<T>(millis: number, outer: AbortSignal | undefined, work: (signal: AbortSignal) => Promise<T>) {
-  outer?.throwIfAborted();
-  const limit = new AbortController();
-  const abort = () => limit.abort(new DOMException(`nothing within ${millis} ms`, "TimeoutError"));
-  const timer = setTimeout(abort, millis);
-  outer?.addEventListener("abort", abort);
-  try {
-    return await work(limit.signal);
-  } finally {
-    clearTimeout(timer);
-    outer?.removeEventListener("abort", abort);
-  }
 }

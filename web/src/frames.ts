@@ -8,6 +8,7 @@ import { bytes, choice, type Decoded, optional, record, text, union, varint } fr
 export const Request = union({
   submit: [1, { action: bytes }],
   read: [3, { question: Question, minPosition: varint }],
+  repeat: [7, { action: bytes }],
 });
 export type Request = Decoded<typeof Request>;
 
@@ -45,5 +46,6 @@ export const Frame = union({
   nextEpoch: [2, { change: EpochChange }],
   at: [3, { anchor: Anchor }],
   reply: [4, { tag: varint, reply: Reply }],
+  taken: [5, { tag: varint }],
 });
 export type Frame = Decoded<typeof Frame>;

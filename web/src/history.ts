@@ -34,13 +34,13 @@ export function statement(
   trying: Trying = {},
 ): Promise<StatementPage> {
   const path = `/v1/accounts/${account}/statement?after=${after}&through=${through}`;
-  return client.nodes.run(async (link, signal) => {
-    const page = await link.json<{ entries: EntryJson[]; rest: number }>(path, signal);
+  return client.nodes.run(async (link, attempt) => {
+    const page = await link.json<{ entries: EntryJson[]; rest: number }>(path, attempt);
     const rest = BigInt(page.rest);
     prove(after <= rest && (rest < through || after === through), "position", "the statement gets no further");
     const entries: Entry[] = [];
     for (const json of page.entries) {
-      const entry = await verified(client, json, link, signal);
+      const entry = await verified(client, json, link, attempt.signal);
       const ceiling = entries.at(-1)?.receipt.inclusion.position ?? through + 1n;
       const { position } = entry.receipt.inclusion;
       prove(rest < position && position < ceiling, "position", "the statement repeats itself or is out of order");
@@ -97,7 +97,11 @@ async function verified(client: Client, json: EntryJson, link: NodeLink, signal:
   const entry = entryOf(fromHex(json.action), decode(Receipt, fromHex(json.proof)));
   if (entry.receipt.block.header.epoch >= client.verifier.knownRosters) {
     // Any read brings the rosters along.
-    await link.ask([{ kind: "read", question: queries.account(0n).question, minPosition: 0n }], signal);
+    await link.ask([{ kind: "read", question: queries.account(0n).question, minPosition: 0n }], {
+      signal,
+      isRepeat: false,
+      onTaken() {},
+    });
   }
   client.accept(entry);
   return entry;

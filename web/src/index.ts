@@ -9,7 +9,7 @@ export {
   type Verdict,
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
-export { Client, type ClientOptions } from "./client.ts";
+export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { SigningKey } from "./crypto.ts";
 export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";
@@ -19,7 +19,7 @@ export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.t
 export { nodeAddress } from "./node.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export { type AnyEntry, Entry, Receipt, type Ruling } from "./receipts.ts";
-export { ActionClosed, NoAnswer, type Reason, Setback } from "./setback.ts";
+export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { Verifier } from "./verifier.ts";

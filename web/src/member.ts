@@ -27,16 +27,19 @@ export class Member {
 
   /** Signs without sending. Store the action first, and a crash cannot make you pay twice. */
   async sign(operation: Operation, trying: Trying = {}): Promise<Action> {
-    const { value: account, time } = await this.client.read(queries.account(this.account), trying);
+    // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
+    const account = (await this.client.readNewest([queries.account(this.account)], trying))[0]?.value;
     if (!account || !equal(account.key, this.key.publicKey)) throw new Error("this key does not belong to the account");
     const number = max(this.#nextNumber, nextFreeNumber(account.used));
     this.#nextNumber = number + 1n;
-    // Our own clock makes the bytes new, whatever a node has shown us; the ledger's covers a clock that is slow.
-    const expiry = max(time, BigInt(Date.now())) + BigInt(ACTION_LIFE_MILLIS);
+    const expiry = this.client.expiryAfter(ACTION_LIFE_MILLIS);
     return signAction(this.client.verifier.network, this.key, { signer: this.account, number, expiry, operation });
   }
 
-  /** Signs and submits, and keeps trying for the action's whole life unless told otherwise. */
+  /**
+   * Signs and submits, and keeps trying for the action's whole life unless told otherwise. After
+   * `OutcomeUnknown` do not act again: submit the action that it holds.
+   */
   async act(operation: Operation, trying: Trying = {}): Promise<Entry> {
     const action = await this.sign(operation, trying);
     return { action, receipt: await this.client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, ...trying }) };

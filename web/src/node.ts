@@ -1,4 +1,5 @@
 import type { Anchor } from "./blocks.ts";
+import type { Try } from "./failover.ts";
 import { Frame, type Reply, type Request, TaggedRequest } from "./frames.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
@@ -8,6 +9,7 @@ import { concat, Reader } from "./wire.ts";
 /** Room for a thousand rosters of 300 seats. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
 const MAX_EVENT_CHARACTERS = 1 << 20;
+const [TAKEN] = Frame.encode({ kind: "taken", tag: 0n });
 
 /** A reply and the block that it claims to reflect. Neither has been checked yet. */
 export interface Claim {
@@ -23,23 +25,28 @@ export class NodeLink {
   ) {}
 
   /** One claim for each request, in their order. Rosters that come along go to the verifier. */
-  async ask(requests: readonly Request[], signal: AbortSignal): Promise<Claim[]> {
-    const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}`, {
+  async ask(requests: readonly Request[], { signal, onTaken }: Try): Promise<Claim[]> {
+    // With no Content-Type, a browser sends it to any origin without first asking leave.
+    const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}&acks=1`, {
       method: "POST",
-      headers: { "content-type": "application/octet-stream" },
       body: Uint8Array.from(
         concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request }))),
       ),
       signal,
     });
+    // A node begins its response before it has looked at an action, so for that only its first frame counts.
+    const isRead = requests.every(({ kind }) => kind === "read");
+    if (isRead) onTaken();
+    const body = await wholeBody(response, (first) => first === TAKEN && onTaken());
     const claims = new Map<bigint, Claim>();
     let anchor: Anchor | undefined;
-    for (const reader = new Reader(await wholeBody(response)); reader.remaining > 0; ) {
+    for (const reader = new Reader(body); reader.remaining > 0; ) {
       const frame = Frame.read(reader);
       if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
       else if (frame.kind === "nextEpoch") await this.#learn(frame);
       else if (frame.kind === "at") anchor = frame.anchor;
-      else if (frame.reply.kind === "problem") throw new Setback(this.address, frame.reply.name, frame.reply.detail);
+      else if (frame.kind === "taken") continue;
+      else if (frame.reply.kind === "problem") throw Setback.ofProblem(this.address, frame.reply);
       else if (anchor) claims.set(frame.tag, { reply: frame.reply, anchor });
     }
     return requests.map((_, tag) => {
@@ -49,8 +56,10 @@ export class NodeLink {
     });
   }
 
-  async json<T>(path: string, signal: AbortSignal): Promise<T> {
-    return JSON.parse(new TextDecoder().decode(await wholeBody(await this.#fetch(path, { signal }))));
+  async json<T>(path: string, { signal, onTaken }: Try): Promise<T> {
+    const response = await this.#fetch(path, { signal });
+    onTaken();
+    return JSON.parse(new TextDecoder().decode(await wholeBody(response)));
   }
 
   /** The data of each server-sent event, until the node hangs up. */
@@ -74,7 +83,7 @@ export class NodeLink {
     // A node may not send us elsewhere. Not "error": with that, Node 20 forgets the signal at its next garbage collection.
     const response = await fetch(this.address + path, { ...options, redirect: "manual" });
     if (response.ok) return response;
-    throw Setback.ofResponse(this.address, response.status, new TextDecoder().decode(await wholeBody(response)));
+    throw Setback.ofResponse(this.address, response, new TextDecoder().decode(await wholeBody(response)));
   }
 }
 
@@ -87,10 +96,11 @@ async function* chunksOf(response: Response): AsyncGenerator<Uint8Array> {
   }
 }
 
-async function wholeBody(response: Response): Promise<Uint8Array> {
+async function wholeBody(response: Response, onFirstByte?: (byte?: number) => void): Promise<Uint8Array> {
   const chunks = [];
   let length = 0;
   for await (const chunk of chunksOf(response)) {
+    if (length === 0) onFirstByte?.(chunk[0]);
     length += chunk.length;
     prove(length <= MAX_RESPONSE_BYTES, "reply", "the answer has no end");
     chunks.push(chunk);

@@ -1,8 +1,15 @@
-import { PROBLEMS, type ProblemName } from "./frames.ts";
+import type { Action } from "./actions.ts";
+import { PROBLEMS, type ProblemName, type Reply } from "./frames.ts";
+import type { Reading } from "./queries.ts";
+import type { OverQuota } from "./quotas.ts";
 import { Unproved } from "./unproved.ts";
 import { Malformed } from "./wire.ts";
 
-export type Reason = ProblemName | "unreachable" | "silent" | "forged";
+const RETRY_AFTER_MILLIS = 1_000;
+/** A quota may have room sooner than a node says, and the action's expiry can be learnt only by asking. */
+const LONGEST_QUOTA_WAIT_MILLIS = 10_000;
+
+export type Reason = ProblemName | "unreachable" | "silent" | "forged" | "outdated";
 
 /** Why one try at one node came to nothing. It never settles what became of an action. */
 export class Setback extends Error {
@@ -10,8 +17,17 @@ export class Setback extends Error {
     readonly node: string,
     readonly reason: Reason,
     detail: string,
+    readonly retryAfterMillis = reason === "too-many" || reason === "overloaded" ? RETRY_AFTER_MILLIS : 0,
+    /** The quota that the node says is in the action's way. */
+    readonly overQuota?: OverQuota,
   ) {
     super(`${node}: ${reason}: ${detail}`);
+  }
+
+  static ofProblem(node: string, { name, detail, overQuota }: Reply & { kind: "problem" }): Setback {
+    const quotaMillis = overQuota && (1000 * Number(overQuota.retryAfterSeconds) || Infinity);
+    const pauseMillis = quotaMillis && Math.min(quotaMillis, LONGEST_QUOTA_WAIT_MILLIS);
+    return new Setback(node, name, detail, pauseMillis, overQuota);
   }
 
   static of(node: string, error: unknown): Setback {
@@ -22,16 +38,58 @@ export class Setback extends Error {
     return new Setback(node, (error as Error).name === "TimeoutError" ? "silent" : "unreachable", String(error));
   }
 
-  static ofResponse(node: string, status: number, body: string): Setback {
+  static ofResponse(node: string, { status, headers }: Response, body: string): Setback {
     const named = PROBLEMS.find((name) => body.includes(`"urn:commons:problem:${name}"`));
-    return new Setback(node, named ?? "unreachable", `HTTP ${status}`);
+    return new Setback(
+      node,
+      named ?? "unreachable",
+      `HTTP ${status}`,
+      1000 * (Number(headers.get("retry-after")) || 0),
+    );
   }
 }
 
-/** No node gave an answer that holds, in the time allowed. An action may still be applied: send it again. */
+/** A node has proved something, but another may prove better. If none does, the request fails with the `outcome`. */
+export class SecondBest extends Setback {
+  constructor(
+    node: string,
+    reason: Reason,
+    readonly outcome: Error,
+    /** Of the block that it rests on. The highest is kept. */
+    readonly height: bigint,
+    readonly searchMillis: number,
+  ) {
+    super(node, reason, outcome.message);
+  }
+}
+
+/** No node gave an answer that holds, in the time allowed. */
 export class NoAnswer extends Error {
   constructor(readonly last: Setback) {
     super(`no node gave an answer that holds; the last was ${last.message}`);
+  }
+}
+
+/** Whatever the nodes said, the action may still be applied. Submit it again: a new one might be applied as well. */
+export class OutcomeUnknown extends NoAnswer {
+  constructor(
+    readonly action: Action,
+    last: Setback,
+  ) {
+    super(last);
+  }
+}
+
+/**
+ * The newest answer that any node proved is too old to pass for the present. The nodes that were asked lag or replay old
+ * answers, or the network stands still, or this device's clock is ahead: nothing on the device can tell which.
+ */
+export class Outdated<T = unknown> extends Error {
+  constructor(
+    readonly readings: Reading<T>[],
+    readonly ageMillis: number,
+  ) {
+    super(`the newest answer that a node proved is ${Math.round(ageMillis / 1000)} s old`);
   }
 }
 

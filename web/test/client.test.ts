@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { after, test } from "node:test";
+import { after, afterEach, mock, test } from "node:test";
 import type { Anchor } from "../src/blocks.ts";
 import { included } from "../src/crypto.ts";
 import { Frame, type Reply } from "../src/frames.ts";
@@ -14,6 +14,7 @@ import {
   actionId,
   Client,
   feed,
+  Member,
   NoAnswer,
   queries,
   Receipt,
@@ -25,6 +26,12 @@ import {
 } from "../src/index.ts";
 import { concat } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, SEED, TIME, tree, upTo, utf8 } from "./federation.ts";
+
+let clock = Number(TIME);
+mock.method(Date, "now", () => clock);
+afterEach(() => {
+  clock = Number(TIME);
+});
 
 const coops = new Federation(rosterOf(0n, upTo(4)));
 const done = { verdict: "done", created: undefined } as const;
@@ -62,7 +69,8 @@ const account = (kind: "closed" | "value", header = coops.header()) =>
 
 async function clientOf(...bodies: (Uint8Array | string)[]) {
   const reasons: string[] = [];
-  const client = new Client({ network: toHex(coops.network), nodes: await Promise.all(bodies.map(nodeSaying)) });
+  const nodes = await Promise.all(bodies.map(nodeSaying));
+  const client = new Client({ network: toHex(coops.network), nodes, leastPatienceMillis: 4_000 });
   await client.verifier.learnGenesis(coops.genesis);
   return {
     client,
@@ -124,6 +132,41 @@ test("a read never goes behind a receipt", async () => {
   assert.equal((await client.read(queries.account(0n), trying)).position, 100n);
   client.accept({ action: open, receipt: coops.receipt(open, done) });
   await assert.rejects(client.read(queries.account(0n), trying), NoAnswer);
+});
+
+test("a refusal leaves the member holding the action, not free to sign another", async () => {
+  const refusal = Frame.encode({ kind: "reply", tag: 0n, reply: { kind: "problem", name: "wrong-key", detail: "" } });
+  const { client, trying } = await clientOf(refusal);
+  const member = new Member(client, 0n, KEY);
+  member.sign = async () => open;
+  await assert.rejects(member.act(open.operation, trying), { action: open });
+});
+
+const HOUR = 3_600_000;
+const anHourLater = coops.header({ height: 9_000n, time: TIME + BigInt(HOUR) });
+
+test("a new device passes over an old answer for a current one", async () => {
+  clock += HOUR;
+  const { client, reasons, trying } = await clientOf(account("value"), account("value", anHourLater));
+  assert.equal((await client.read(queries.account(0n), trying)).time, anHourLater.time);
+  assert.deepEqual(reasons, ["outdated"]);
+});
+
+test("if all answers are old, a read fails with the age of the newest, and a member can still sign", async () => {
+  clock += 3 * HOUR;
+  const { client } = await clientOf(account("value", anHourLater), "", account("value"));
+  await assert.rejects(client.read(queries.account(0n)), { ageMillis: 2 * HOUR });
+  assert.ok((await new Member(client, 0n, KEY).sign(open.operation)).expiry > clock);
+});
+
+test("when block time has jumped ahead, actions are still new, and valid", async () => {
+  const expiryAt = async (time: bigint) => {
+    const { client } = await clientOf(account("value", coops.header({ time })));
+    clock++;
+    return (await new Member(client, 0n, KEY).sign(open.operation)).expiry;
+  };
+  assert.notEqual(await expiryAt(2n * TIME), await expiryAt(2n * TIME));
+  assert.equal(await expiryAt(2n ** 63n - 2n), 2n ** 63n - 1n);
 });
 
 const entry = { action: toHex(Action.encode(open)), proof: toHex(Receipt.encode(coops.receipt(open, done))) };

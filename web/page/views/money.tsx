@@ -3,6 +3,7 @@ import {
   accountName,
   type Entry,
   equal,
+  MAX_AGE_MILLIS,
   type Operation,
   parseAccountName,
   parseKeyCode,
@@ -12,7 +13,7 @@ import type { Keyring } from "../keyring.ts";
 import { Card, Field, Focused, Form, ReceiptButton, wholeNumber } from "../parts.tsx";
 import { positionOf } from "../passbook.ts";
 import type { Session } from "../session.ts";
-import { credits, figure, operationWords, when } from "../words.ts";
+import { credits, figure, operationWords, span, when } from "../words.ts";
 import { Backup } from "./joining.tsx";
 
 type Transfer = Operation & { kind: "transfer" };
@@ -38,6 +39,8 @@ export function Money({ session, keyring }: { session: Session; keyring: Keyring
 function Balance({ session }: { session: Session }) {
   const { record } = session;
   const reading = session.passbook.reading.value;
+  const age = reading ? Math.max(0, Date.now() - Number(reading.time)) : 0;
+  const isOld = age > MAX_AGE_MILLIS;
   return (
     <Card
       title={
@@ -47,12 +50,13 @@ function Balance({ session }: { session: Session }) {
       }
       class="balance"
     >
-      <p class="amount" data-testid="balance">
+      <p class={isOld ? "amount faint" : "amount"} data-testid="balance">
         {record ? credits(record.balance) : "…"}
       </p>
       {reading && (
         <small>
-          Checked. True at {when(reading.time)}, position {figure(reading.position)}.
+          {isOld ? <strong>Out of date: {span(age)} old.</strong> : "Checked."} True at {when(reading.time)}, position{" "}
+          {figure(reading.position)}.
         </small>
       )}
       {record?.frozen && (

@@ -22,8 +22,8 @@ export function Network({ connection }: { connection: Connection }) {
   useEvery(REFRESH_MILLIS, async () => {
     if (isPaused.value) return;
     const reading = await connection.read(queries.governance());
-    const sample = await connection.client.nodes.run(async (link, signal) => {
-      const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, signal));
+    const sample = await connection.client.nodes.run(async (link, attempt) => {
+      const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, attempt));
       return { node: link.address, graph, reading };
     }, connection.once);
     if (!isPaused.value)

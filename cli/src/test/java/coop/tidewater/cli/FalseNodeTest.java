@@ -9,6 +9,8 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Problem;
@@ -22,8 +24,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +81,21 @@ class FalseNodeTest {
 
         network.succeeds("pay bob 100 --as alice");
         assertThat(network.succeeds("balance alice")).contains(" 800 credits");
+    }
+
+    @Test
+    void theLastNumberStopsNobodyFromSigning() throws IOException {
+        Wallet.Key carol = network.wallet().key("carol");
+        Action last = Action.sign(
+                network.wallet().network().id(),
+                carol.account().orElseThrow(),
+                carol.secret(),
+                Action.MAX_NUMBER,
+                new Operation.Transfer(1, 1));
+        Files.writeString(network.folder.resolve("last"), HexFormat.of().formatHex(last.bytes()));
+        new Terminal(network.folder).run("net", "send @last --timeout 5");
+
+        network.succeeds("pay bob 2 --as carol");
     }
 
     @Test

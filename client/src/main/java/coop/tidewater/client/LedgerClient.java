@@ -39,8 +39,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Futures fail with a {@link LedgerException}, and complete on the client's own thread: do not block there.
  */
 public final class LedgerClient implements AutoCloseable {
-    private static final LedgerException CLOSED = new LedgerException(Code.OUTCOME_UNKNOWN, "the client was closed");
-
     private final Transport transport = new Transport(1);
     private final Verifier verifier;
     private final List<NodeClient> nodes;
@@ -204,15 +202,19 @@ public final class LedgerClient implements AutoCloseable {
                 new Attempts<>(nodes, ask, policy.begin(kind, now), deadline, thread, result).proceed();
             });
         } catch (RejectedExecutionException e) {
-            result.completeExceptionally(CLOSED);
+            result.completeExceptionally(closed());
         }
         return result;
+    }
+
+    private static LedgerException closed() {
+        return new LedgerException(Code.OUTCOME_UNKNOWN, "the client was closed");
     }
 
     /** Requests that are still open fail with an unknown outcome. */
     @Override
     public void close() {
-        open.forEach(result -> result.completeExceptionally(CLOSED));
+        open.forEach(result -> result.completeExceptionally(closed()));
         transport.close();
     }
 }

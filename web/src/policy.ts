@@ -1,0 +1,253 @@
+/**
+ * Whom a client asks, and when it asks another (PROTOCOL.md, section 8). It has no sockets, timers or clocks. The Java
+ * library's `client.failover` is its twin and gives the reason for each number; docs/failover.txt holds the two alike.
+ */
+export const LEAST_PATIENCE_MILLIS = 50;
+const FIRST_CONTACT_MILLIS = 300;
+const KEPT_CONNECTION_MILLIS = 60_000;
+const UNKNOWN_ROUND_TRIP_MILLIS = 100;
+const UNKNOWN_WAIT_MILLIS = 1_000;
+const LEAST_WAIT_MILLIS = 500;
+const MOST_PATIENCE_MILLIS = 2_000;
+const FIRST_AVOIDANCE_MILLIS = 5_000;
+const MOST_DOUBLINGS = 6;
+const HEDGE_WIDTH = 2;
+const FAILURES_BEFORE_BACKOFF = 3;
+const FIRST_BACKOFF_MILLIS = 50;
+const MOST_BACKOFF_DOUBLINGS = 5;
+const MOST_STALL_DOUBLINGS = 3;
+const LEAST_RETRY_MILLIS = 500;
+const SCALE = 16;
+
+const { abs, floor, max, min } = Math;
+
+export type Kind = "action" | "read";
+
+/** How long something usually takes, smoothed as TCP smooths its round trips. */
+class Estimate {
+  #mean = -1;
+  #deviation = 0;
+
+  add(millis: number): void {
+    const sample = SCALE * millis;
+    if (this.#mean >= 0) this.#deviation = floor((3 * this.#deviation + abs(sample - this.#mean)) / 4);
+    this.#mean = this.#mean < 0 ? sample : floor((7 * this.#mean + sample) / 8);
+  }
+
+  mean(ifUnknown: number): number {
+    return this.#mean < 0 ? ifUnknown : floor(this.#mean / SCALE);
+  }
+
+  overdue(ifUnknown: number): number {
+    return this.#mean < 0 ? ifUnknown : floor((this.#mean + max(floor(this.#mean / 2), 4 * this.#deviation)) / SCALE);
+  }
+}
+
+class Known {
+  readonly roundTrip = new Estimate();
+  connectedUntil = -Infinity;
+  avoidedUntil = -Infinity;
+  letdowns = 0;
+}
+
+/** What one device has learnt of the nodes, from its own requests alone. Times are whole milliseconds. */
+export class FailoverPolicy {
+  readonly receiptWait = new Estimate();
+  readonly #known: Known[] = [];
+  #favourite = -1;
+  #random: number;
+
+  /** The first `listedCount` nodes are in the member's order of preference. Among the others, equals are drawn by lot. */
+  constructor(
+    public nodeCount: number,
+    private readonly listedCount: number,
+    private readonly leastPatience: number,
+    seed: number,
+  ) {
+    this.#random = Math.imul(seed, 0x9e3779b9) | 1;
+  }
+
+  begin(kind: Kind, now: number, firstNode = this.favourite(now)): Failover {
+    return new Failover(this, kind, firstNode, now);
+  }
+
+  favourite(now: number): number {
+    if (this.#lacksFavourite(now)) this.#favourite = this.best(() => 0, now);
+    return this.#favourite;
+  }
+
+  letDownBy(node: number, now: number): void {
+    const culprit = this.#about(node);
+    if (now < culprit.avoidedUntil) return;
+    culprit.avoidedUntil = now + this.jittered(FIRST_AVOIDANCE_MILLIS << min(culprit.letdowns++, MOST_DOUBLINGS));
+  }
+
+  heardFrom(node: number, roundTrip: number, now: number): void {
+    this.#about(node).roundTrip.add(roundTrip);
+    this.#about(node).connectedUntil = now + KEPT_CONNECTION_MILLIS;
+  }
+
+  /** A read does not end an avoidance, since a node may serve reads and sit on actions. */
+  answeredBy(node: number, kind: Kind, now: number): void {
+    if (kind === "action") Object.assign(this.#about(node), { letdowns: 0, avoidedUntil: -Infinity });
+    if (this.#lacksFavourite(now)) this.#favourite = node;
+  }
+
+  isAvoided(node: number, now: number): boolean {
+    return now < this.#about(node).avoidedUntil;
+  }
+
+  acknowledgementMillis(node: number, now: number): number {
+    const { roundTrip, connectedUntil } = this.#about(node);
+    return this.#patience(roundTrip.overdue(0), now < connectedUntil ? 0 : FIRST_CONTACT_MILLIS);
+  }
+
+  answerMillis(): number {
+    return this.#patience(this.receiptWait.overdue(UNKNOWN_WAIT_MILLIS), LEAST_WAIT_MILLIS);
+  }
+
+  /** The node that was asked least often, is not avoided, and is nearest; or -1. A negative count rules a node out. */
+  best(timesAsked: (node: number) => number, now: number): number {
+    const unlisted = this.nodeCount - this.listedCount;
+    const lot = unlisted === 0 ? 0 : this.#draw(unlisted);
+    let [best, bestRank] = [-1, Infinity];
+    for (let place = 0; place < this.nodeCount; place++) {
+      const node = place < this.listedCount ? place : this.listedCount + ((place + lot) % unlisted);
+      const times = timesAsked(node);
+      const standing = 2 * times + Number(this.isAvoided(node, now));
+      const distance = min(this.#about(node).roundTrip.mean(UNKNOWN_ROUND_TRIP_MILLIS), MOST_PATIENCE_MILLIS);
+      const rank = standing * (MOST_PATIENCE_MILLIS + 1) + distance;
+      if (times >= 0 && rank < bestRank) [best, bestRank] = [node, rank];
+    }
+    return best;
+  }
+
+  jittered(millis: number): number {
+    return millis + floor((millis * this.#draw(256)) / 512);
+  }
+
+  #patience(usual: number, least: number): number {
+    return max(this.leastPatience, least, min(usual, MOST_PATIENCE_MILLIS));
+  }
+
+  #lacksFavourite(now: number): boolean {
+    return this.#favourite < 0 || this.isAvoided(this.#favourite, now);
+  }
+
+  #draw(bound: number): number {
+    this.#random ^= this.#random << 13;
+    this.#random ^= this.#random >>> 17;
+    this.#random ^= this.#random << 5;
+    return (this.#random >>> 1) % bound;
+  }
+
+  #about(node: number): Known {
+    this.#known[node] ??= new Known();
+    return this.#known[node];
+  }
+}
+
+interface Attempt {
+  readonly count: number;
+  readonly sent: number;
+  /** While it is open, when it is overdue; afterwards, when the node may be asked again. */
+  until: number;
+  isOpen: boolean;
+  isAcknowledged?: boolean;
+  wasOverdue?: boolean;
+}
+
+/** One request's attempts. When every one has failed or is overdue it names more nodes; the overdue ones stay open. */
+export class Failover {
+  readonly #attempts = new Map<number, Attempt>();
+  #lacksNodes = false;
+  #failures = 0;
+  #silences = 0;
+  #stalls = 0;
+
+  constructor(
+    private readonly policy: FailoverPolicy,
+    private readonly kind: Kind,
+    private readonly firstNode: number,
+    private restUntil: number,
+  ) {}
+
+  /** The nodes to ask now. Call it at the start, after each failure, and when it is `due`. */
+  poll(now: number): number[] {
+    if (now < this.due) return [];
+    const isFirst = this.#attempts.size === 0;
+    const asked = isFirst ? [this.#open(this.firstNode, now)] : [];
+    const hedges = isFirst ? this.policy.isAvoided(this.firstNode, now) : this.#noteOverdue(now);
+    while (asked.length < (hedges ? HEDGE_WIDTH : 1)) {
+      const node = this.policy.best((candidate) => this.#timesAsked(candidate, now), now);
+      if (node < 0) break;
+      asked.push(this.#open(node, now));
+    }
+    this.#lacksNodes = asked.length === 0;
+    return asked;
+  }
+
+  /** `Infinity` if only news can change anything. */
+  get due(): number {
+    const untils = (isOpen: boolean) =>
+      [...this.#attempts.values()].filter((attempt) => attempt.isOpen === isOpen).map(({ until }) => until);
+    return max(this.restUntil, ...untils(true), this.#lacksNodes ? min(...untils(false)) : -Infinity);
+  }
+
+  acknowledged(node: number, now: number): void {
+    const attempt = this.#attempts.get(node);
+    if (!attempt?.isOpen || attempt.isAcknowledged) return;
+    attempt.isAcknowledged = true;
+    this.policy.heardFrom(node, now - attempt.sent, now);
+    let patience = this.policy.answerMillis();
+    if (this.#stalls > 0) patience = this.policy.jittered(patience << min(this.#stalls - 1, MOST_STALL_DOUBLINGS));
+    attempt.until = max(attempt.until, attempt.sent + patience);
+  }
+
+  /** The pause that a node asks for binds the client towards that node only, or one liar could stop it. */
+  failed(node: number, retryAfter: number, now: number): void {
+    const attempt = this.#attempts.get(node);
+    if (!attempt?.isOpen) return;
+    attempt.isOpen = false;
+    attempt.until = now + this.policy.jittered(max(retryAfter, LEAST_RETRY_MILLIS));
+    this.policy.letDownBy(node, now);
+    const excess = ++this.#failures - FAILURES_BEFORE_BACKOFF;
+    if (excess < 0) return;
+    this.restUntil = now + this.policy.jittered(FIRST_BACKOFF_MILLIS << min(excess, MOST_BACKOFF_DOUBLINGS));
+  }
+
+  answered(node: number, now: number): void {
+    const { isAcknowledged, sent } = this.#attempts.get(node) as Attempt;
+    const wasTakenBefore = [...this.#attempts.values()].some((other) => other.isAcknowledged && other.sent < sent);
+    if (!isAcknowledged) this.policy.heardFrom(node, now - sent, now);
+    else if (this.kind === "action" && !wasTakenBefore) this.policy.receiptWait.add(now - sent);
+    for (const [other, { isOpen, until }] of this.#attempts) {
+      if (other !== node && isOpen && now >= until) this.policy.letDownBy(other, now);
+    }
+    this.policy.answeredBy(node, this.kind, now);
+  }
+
+  #noteOverdue(now: number): boolean {
+    const overdue = [...this.#attempts].filter(([, { isOpen, wasOverdue }]) => isOpen && !wasOverdue);
+    for (const [node, attempt] of overdue) {
+      attempt.wasOverdue = true;
+      this.policy.letDownBy(node, now);
+    }
+    if (overdue.some(([, { isAcknowledged }]) => isAcknowledged)) this.#stalls++;
+    if (overdue.some(([, { isAcknowledged }]) => !isAcknowledged)) this.#silences++;
+    return overdue.length > 0;
+  }
+
+  #open(node: number, now: number): number {
+    const patience = floor((this.policy.acknowledgementMillis(node, now) * (2 + this.#silences ** 2)) / 2);
+    const count = (this.#attempts.get(node)?.count ?? 0) + 1;
+    this.#attempts.set(node, { count, sent: now, until: now + patience, isOpen: true });
+    return node;
+  }
+
+  #timesAsked(node: number, now: number): number {
+    const attempt = this.#attempts.get(node);
+    if (!attempt) return 0;
+    return attempt.isOpen || now < attempt.until ? -1 : attempt.count;
+  }
+}

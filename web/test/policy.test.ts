@@ -1,0 +1,25 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { type Failover, FailoverPolicy, LEAST_PATIENCE_MILLIS } from "../src/policy.ts";
+
+test("the failover policy decides as the Java library's does", () => {
+  let policy!: FailoverPolicy;
+  let request!: Failover;
+  for (const line of readFileSync(new URL("../../docs/failover.txt", import.meta.url), "utf8").split("\n")) {
+    const [event = "", decision] = line.split(/ *-> /);
+    const words = event.split(" ");
+    const [time = 0, count = 0, node, extra = 0, , seed = 0] = words.map(Number);
+    const what = words[1];
+    if (words[0] === "nodes") policy = new FailoverPolicy(count, extra, LEAST_PATIENCE_MILLIS, seed);
+    if (!/^\d/.test(line)) continue;
+    if (what === "action" || what === "read") request = policy.begin(what, time, node);
+    else if (what === "taken") request.acknowledged(Number(node), time);
+    else if (what === "failed") request.failed(Number(node), extra, time);
+    else if (what === "answered") request.answered(Number(node), time);
+    else assert.equal(request.due, time, line);
+    if (what === "answered") continue;
+    const asked = request.poll(time).join(", ");
+    assert.equal(`ask [${asked}], due ${request.due === Infinity ? "never" : request.due}`, decision, line);
+  }
+});
