@@ -42,7 +42,8 @@ public class LedgerException extends RuntimeException {
         return waitSeconds == 0 || waitSeconds > LONGEST_QUOTA_WAIT_SECONDS;
     }
 
-    long retryAfterMillis() {
+    /** For how long the node asks to be left alone, or 0. */
+    public long retryAfterMillis() {
         boolean asksForPause = code() == Problem.Code.TOO_MANY
                 || code() == Problem.Code.OVERLOADED
                 || problem.overQuota().isPresent();

@@ -8,7 +8,7 @@ import coop.tidewater.lab.crowd.ClientOption;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.lab.report.Json;
+import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.WorkloadException;
@@ -88,7 +88,7 @@ final class FleetDriveCommand implements Callable<Integer> {
             Performance performance = clients.drive(clock);
             ShareRecord record =
                     clients.check(performance, Timeline.of(plan).outages(faultSlackSeconds, faultSlackSeconds));
-            Files.writeString(recordFile, Json.write(record));
+            Files.writeString(recordFile, ReportJson.write(record));
             record.violations().forEach(System.err::println);
             return record.violations().isEmpty() ? 0 : 1;
         }

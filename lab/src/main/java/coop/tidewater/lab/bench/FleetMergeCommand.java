@@ -1,7 +1,7 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.crowd.Share;
-import coop.tidewater.lab.report.Json;
+import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
 import java.io.IOException;
@@ -67,7 +67,7 @@ final class FleetMergeCommand implements Callable<Integer> {
 
     private static ShareRecord read(Path file) throws IOException {
         try {
-            return Json.readRecord(Files.readString(file));
+            return ReportJson.readRecord(Files.readString(file));
         } catch (JacksonException malformed) {
             throw new IOException(
                     file + " is not a record of 'fleet drive': " + malformed.getOriginalMessage(), malformed);

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.load.Driver;
-import coop.tidewater.lab.report.Json;
 import coop.tidewater.lab.report.Report;
+import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.report.Reporter;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.report.Summary;
@@ -58,7 +58,7 @@ final class Output {
         options.putAll(runnerOptions);
         Report report = new Reporter(plan.cast().population(), plan.faults(), records).report(options, Shell.commit());
         if (json != null) {
-            Files.writeString(json, Json.write(report));
+            Files.writeString(json, ReportJson.write(report));
         }
         Summary.of(report).forEach(command.commandLine().getOut()::println);
         command.commandLine().getOut().flush();

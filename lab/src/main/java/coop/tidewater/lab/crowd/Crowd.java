@@ -182,7 +182,7 @@ final class Crowd {
                         recorder.submit(sent, isRepeat, node, listener);
                     }
 
-                    /** A racer whose rival took its number can never get a receipt. */
+                    // A racer whose rival took its number can never get a receipt.
                     @Override
                     public boolean endsWhenClosed() {
                         return true;

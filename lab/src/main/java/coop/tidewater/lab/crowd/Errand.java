@@ -1,5 +1,7 @@
 package coop.tidewater.lab.crowd;
 
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.protocol.api.Problem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,6 @@ final class Errand implements Nodes.Listener {
     }
 
     private static long retryAfterMillis(Reply reply) {
-        return 0;
+        return reply instanceof Reply.Failed(Problem problem) ? new LedgerException(problem).retryAfterMillis() : 0;
     }
 }

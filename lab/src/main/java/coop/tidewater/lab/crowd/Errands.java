@@ -32,7 +32,8 @@ final class Errands {
             case LIBRARY ->
                 new LibraryFailover(
                         policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()))
-                                .begin(kind, firstNode, LibraryFailover.millis(timers.seconds())));
+                                .begin(kind, firstNode, LibraryFailover.millis(timers.seconds())),
+                        stage.nodes());
         };
         new Errand(this, timers, pursuit, task, dueSeconds + retry.giveUpSeconds()).poll();
     }

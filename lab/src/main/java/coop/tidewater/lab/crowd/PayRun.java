@@ -96,7 +96,7 @@ final class PayRun {
                         window.shrink(sentSeconds, timers.seconds());
                     }
 
-                    /** The library hedges early, which is not yet a timeout. */
+                    // The library hedges early, which is not yet a timeout.
                     @Override
                     public void retrying() {
                         if (timers.seconds() >= sentSeconds + retry.afterSeconds()) {

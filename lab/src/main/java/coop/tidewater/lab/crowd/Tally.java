@@ -67,7 +67,7 @@ public record Tally(
 
     /** Of the mix's actions so far. */
     public long receipts() {
-        return byPhase.stream().mapToLong(Waits::answered).sum();
+        return byPhase.stream().mapToLong(Waits::receipted).sum();
     }
 
     void count(String what) {

@@ -53,11 +53,12 @@ public final class Waits {
         givenUp += other.givenUp;
     }
 
-    public long count() {
+    public long offered() {
         return micros.getTotalCount() + givenUp;
     }
 
-    public long answered() {
+    /** Or, of reads, answered. */
+    public long receipted() {
         return micros.getTotalCount();
     }
 
@@ -67,7 +68,7 @@ public final class Waits {
 
     /** The wait that {@code percent} of all were within: infinite if that takes in one that was given up, 0 if there are none. */
     public double millisAt(int percent) {
-        long rank = Math.ceilDiv(count() * percent, 100);
+        long rank = Math.ceilDiv(offered() * percent, 100);
         if (rank > micros.getTotalCount()) {
             return Double.POSITIVE_INFINITY;
         }

@@ -4,7 +4,7 @@
  *
  * <pre>
  * What is played    Stage, Cast, Share, Variation, ClientKind
- * What falls due    Script, Cue
+ * What falls due    Arrivals, Cue
  * The clients       Crowd, PayRun, Window, Probe
  * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover
  * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance

@@ -116,7 +116,7 @@ public final class Driver implements AutoCloseable {
             progress.accept("%.0f s: %,d receipted, %,d given up, %,d retries; p99 so far %.0f ms"
                     .formatted(
                             seconds,
-                            waits.answered(),
+                            waits.receipted(),
                             waits.givenUp(),
                             tally.counts().getOrDefault("retries", 0L),
                             waits.millisAt(99)));

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.lab.crowd.Arrivals;
 import coop.tidewater.lab.crowd.Cue;
-import coop.tidewater.lab.crowd.Script;
 import coop.tidewater.lab.crowd.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Has the {@link Script} drawn and signed a few seconds ahead, on other threads, and hands over each cue when it is due. */
+/** Has the {@link Arrivals} drawn and signed a few seconds ahead, on other threads, and hands over each cue when it is due. */
 final class Prompter implements AutoCloseable {
     private static final int PAGE_CUES = 512;
     private static final int PAGES_AHEAD = 512;
@@ -30,10 +30,10 @@ final class Prompter implements AutoCloseable {
     Prompter(Stage stage, Executor signers) {
         this.signers = signers;
         written = new CompletableFuture<>();
-        writer = Thread.ofPlatform().name("script").daemon().start(() -> {
+        writer = Thread.ofPlatform().name("arrivals").daemon().start(() -> {
             try {
-                var script = new Script(stage, stage.cast().drawOldPosts(_ -> {}), unsigned::add);
-                while (script.drawNext()) {
+                var arrivals = new Arrivals(stage, stage.cast().drawOldPosts(_ -> {}), unsigned::add);
+                while (arrivals.drawNext()) {
                     if (unsigned.size() >= PAGE_CUES) {
                         turnPage();
                     }

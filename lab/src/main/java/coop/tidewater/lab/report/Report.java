@@ -2,9 +2,13 @@ package coop.tidewater.lab.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Waits;
+import coop.tidewater.lab.workload.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** A run's result, field for field as it is written in JSON. docs/WORKLOADS.md explains each. */
 public record Report(
@@ -55,9 +59,37 @@ public record Report(
             Spread nodeDiskMb) {}
 
     /** {@code seconds} is that of the slowest treasury, and infinite unless everyone was paid. */
-    public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {}
+    public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {
+        /** One for each of the workload's batches. */
+        public static List<Batch> of(Workload workload, List<Performance.Payout> all) {
+            return IntStream.range(0, workload.batches().size())
+                    .mapToObj(batch -> of(all.stream()
+                            .filter(payout -> payout.batch() == batch)
+                            .toList()))
+                    .toList();
+        }
 
-    public record Spread(double median, double max) {}
+        private static Batch of(List<Performance.Payout> payouts) {
+            Spread seconds = Spread.of(payouts.stream()
+                    .mapToDouble(
+                            payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
+            return new Batch(
+                    seconds.max(),
+                    seconds.median(),
+                    payouts.stream().mapToLong(Performance.Payout::payees).sum(),
+                    payouts.stream().mapToLong(Performance.Payout::paid).sum());
+        }
+    }
+
+    public record Spread(double median, double max) {
+        static Spread of(DoubleStream values) {
+            double[] sorted = values.sorted().toArray();
+            int count = sorted.length;
+            return count == 0
+                    ? new Spread(0, 0)
+                    : new Spread((sorted[(count - 1) / 2] + sorted[count / 2]) / 2, sorted[count - 1]);
+        }
+    }
 
     /** @param nodesWanted how many nodes its share came to, which is more than {@code nodes} if the count was cut */
     public record Fault(

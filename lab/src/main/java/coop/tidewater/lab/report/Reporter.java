@@ -3,7 +3,6 @@ package coop.tidewater.lab.report;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
-import coop.tidewater.lab.crowd.Performance.Payout;
 import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.report.Report.Percentiles;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Merges the records of all of a run's shares into its {@link Report}. */
@@ -49,8 +47,8 @@ public final class Reporter {
                 population.nodes(),
                 options,
                 commit,
-                waits.count(),
-                waits.answered(),
+                waits.offered(),
+                waits.receipted(),
                 waits.givenUp(),
                 tally.counts().getOrDefault(Tally.REFUSED_FOR_QUOTA, 0L),
                 Percentiles.of(waits),
@@ -61,11 +59,13 @@ public final class Reporter {
                 Percentiles.of(tally.sparedEntry()),
                 tally.worstCoopP99Millis(),
                 Percentiles.of(reads),
-                reads.count(),
+                reads.offered(),
                 reads.givenUp(),
-                IntStream.range(0, workload.batches().size())
-                        .mapToObj(this::batch)
-                        .toList(),
+                Report.Batch.of(
+                        workload,
+                        records.stream()
+                                .flatMap(record -> record.payouts().stream())
+                                .toList()),
                 records.stream().mapToLong(ShareRecord::connectionsOpened).sum(),
                 cost(Usage.Cost::cores),
                 records.stream()
@@ -98,25 +98,11 @@ public final class Reporter {
         double seconds = workload.phases().get(phase).seconds();
         Waits waits = tally.byPhase().get(phase);
         return new Report.Phase(
-                waits.count() / seconds,
+                waits.offered() / seconds,
                 tally.receiptsByPhase()[phase] / seconds,
                 Percentiles.of(waits),
                 Percentiles.of(tally.readsByPhase().get(phase)),
                 cost(cost -> cost.diskMegabytesByPhase().get(phase)));
-    }
-
-    private Report.Batch batch(int batch) {
-        List<Payout> payouts = records.stream()
-                .flatMap(record -> record.payouts().stream())
-                .filter(payout -> payout.batch() == batch)
-                .toList();
-        Spread seconds = spread(payouts.stream()
-                .mapToDouble(payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
-        return new Report.Batch(
-                seconds.max(),
-                seconds.median(),
-                payouts.stream().mapToLong(Payout::payees).sum(),
-                payouts.stream().mapToLong(Payout::paid).sum());
     }
 
     private Report.Fault fault(int fault) {
@@ -129,10 +115,11 @@ public final class Reporter {
                 strike.fault().name(),
                 strike.nodes(),
                 strike.wanted(),
-                spread(recoveries.stream().mapToDouble(Recovery::secondsToServe))
+                Spread.of(recoveries.stream().mapToDouble(Recovery::secondsToServe))
                         .max(),
-                spread(recoveries.stream().mapToDouble(Recovery::secondsToVote)).max(),
-                spread(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes))
+                Spread.of(recoveries.stream().mapToDouble(Recovery::secondsToVote))
+                        .max(),
+                Spread.of(recoveries.stream().mapToDouble(Recovery::fetchedMegabytes))
                         .max());
     }
 
@@ -146,16 +133,8 @@ public final class Reporter {
     }
 
     private Spread cost(ToDoubleFunction<Usage.Cost> measure) {
-        return spread(
+        return Spread.of(
                 records.stream().flatMap(record -> record.costs().stream()).mapToDouble(measure));
-    }
-
-    private static Spread spread(DoubleStream values) {
-        double[] sorted = values.sorted().toArray();
-        int count = sorted.length;
-        return count == 0
-                ? new Spread(0, 0)
-                : new Spread((sorted[(count - 1) / 2] + sorted[count / 2]) / 2, sorted[count - 1]);
     }
 
     /** Each share's own, and those that only show when the shares are put together. */

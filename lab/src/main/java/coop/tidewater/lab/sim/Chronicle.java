@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.replica.host.Counters;
@@ -48,7 +49,7 @@ final class Chronicle {
                     world.machines().stream()
                             .mapToLong(machine -> machine.counts().of(Counters.Mark.EVENTS_CREATED))
                             .sum(),
-                    world.crowds().stream().mapToLong(Crowd::actionBytes).sum(),
+                    world.clients().stream().mapToLong(Clients::actionBytes).sum(),
                     world.machines().stream().map(Machine::busyMicros).toList(),
                     world.machines().stream()
                             .map(machine -> machine.timedWaits().size())
@@ -94,8 +95,8 @@ final class Chronicle {
         var held = nodes.stream()
                 .mapToInt(node -> node.eventsHeld() + node.eventsWaiting())
                 .summaryStatistics();
-        long receipts = world.crowds().stream()
-                .mapToLong(crowd -> crowd.receipted().size())
+        long receipts = world.clients().stream()
+                .mapToLong(clients -> clients.tally().receipts())
                 .sum();
         maxEventsHeld = Math.max(maxEventsHeld, held.getMax());
         if (nowMicros <= world.plan().healedMicros()) {
@@ -115,7 +116,7 @@ final class Chronicle {
                     nodes.stream().mapToLong(Progress::certifiedHeight).max().orElse(0),
                     Math.max(0, held.getMax()),
                     receipts,
-                    world.crowds().stream().mapToLong(Crowd::errandsOpen).sum()));
+                    world.clients().stream().mapToLong(Clients::requestsOpen).sum()));
             onlooker.accept(seconds.getLast());
         }
     }

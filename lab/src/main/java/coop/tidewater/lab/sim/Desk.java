@@ -3,12 +3,14 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.sim.cpu.EventLoop;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
@@ -29,7 +31,13 @@ final class Desk {
     /** Whoever asks. Answers run on its agenda, and it is at the site of its home node. */
     record Client(Agenda agenda, int homeNode) {}
 
-    private record Waiter(Client client, Action action, Consumer<Fate> answer) {}
+    private record Waiter(Client client, Action action, Optional<Runnable> onTaken, Consumer<Fate> answer) {}
+
+    /** @param proof empty if the ledger is a stand-in */
+    record Read(BlockHeader block, Optional<Answer> proof) {}
+
+    private record Reader(
+            Client client, long account, long minPosition, long untilMicros, Consumer<Optional<Read>> answer) {}
 
     /** Each without the certified header, which a shared connection carries once for each block. */
     private static final int RECEIPT_BYTES = 500;
@@ -37,6 +45,8 @@ final class Desk {
     private static final int READ_ANSWER_BYTES = 1_080;
     private static final int REFUSAL_BYTES = 100;
     private static final int READ_BYTES = 20;
+    private static final int ACKNOWLEDGEMENT_BYTES = 5;
+    private static final long MAX_READ_WAIT_MICROS = Micros.ofSeconds(2);
 
     /** The API's threads know of the replica only what it has published, and it does so this often. */
     private static final long LOOK_MICROS = Micros.ofMillis(20);
@@ -49,6 +59,7 @@ final class Desk {
     private final Replica replica;
     private final StageTimer stages;
     private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
+    private final List<Reader> heldReads = new ArrayList<>();
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private boolean isServing;
     private long lookMicros;
@@ -70,8 +81,8 @@ final class Desk {
     }
 
     /** A refusal comes back as {@link Fate.Open}. */
-    void submit(Client client, Action action, boolean isRepeat, Consumer<Fate> answer) {
-        var waiter = new Waiter(client, action, answer);
+    void submit(Client client, Action action, boolean isRepeat, Optional<Runnable> onTaken, Consumer<Fate> answer) {
+        var waiter = new Waiter(client, action, onTaken, answer);
         receive(action.bytes().length, () -> {
             if (answers(waiter) || joins(waiter)) {
                 return;
@@ -94,7 +105,16 @@ final class Desk {
 
     private boolean joins(Waiter waiter) {
         List<Waiter> earlier = waiting.get(waiter.action.id());
-        return earlier != null && earlier.add(waiter);
+        if (earlier != null) {
+            earlier.add(waiter);
+            acknowledge(waiter);
+        }
+        return earlier != null;
+    }
+
+    /** Even a node that will never answer says this, since it keeps the client from turning to another. */
+    private void acknowledge(Waiter waiter) {
+        waiter.onTaken.ifPresent(arrival -> send(waiter.client, ACKNOWLEDGEMENT_BYTES, arrival));
     }
 
     private void offer(Waiter waiter, IncomingAction incoming) {
@@ -102,9 +122,10 @@ final class Desk {
             return;
         }
         replicaThread.charge(Costs.SUBMISSION);
-        if (CheapSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
+        if (CheapNotary.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
             stages.taken(incoming.item());
             waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
+            acknowledge(waiter);
         } else {
             refuse(waiter);
         }
@@ -116,6 +137,7 @@ final class Desk {
 
     /** A block has been certified. */
     void review() {
+        heldReads.removeIf(this::answersRead);
         var settled = new ArrayList<Item>();
         waiting.values()
                 .removeIf(waiters -> waiters.stream().allMatch(this::answers)
@@ -135,12 +157,31 @@ final class Desk {
         return true;
     }
 
-    /** The answer is empty if the node is not serving, or if its ledger is a stand-in. */
-    void read(Client client, long account, Consumer<Optional<Answer>> answer) {
+    /** A node that is behind holds the read for a while. The answer is empty if that is not enough, or if it is not serving. */
+    void read(Client client, long account, long minPosition, Consumer<Optional<Read>> answer) {
         receive(READ_BYTES, () -> {
-            Optional<Answer> proof = isServing ? machine.books().read(account) : Optional.empty();
-            reply(client, isServing ? READ_ANSWER_BYTES : REFUSAL_BYTES, () -> answer.accept(proof));
+            var reader = new Reader(
+                    client, account, minPosition, machine.agenda().nowMicros() + MAX_READ_WAIT_MICROS, answer);
+            if (!answersRead(reader)) {
+                heldReads.add(reader);
+            }
         });
+    }
+
+    private boolean answersRead(Reader reader) {
+        Books books = machine.books();
+        if (!isServing || !books.hasState() || machine.agenda().nowMicros() > reader.untilMicros) {
+            reply(reader.client, REFUSAL_BYTES, () -> reader.answer.accept(Optional.empty()));
+            return true;
+        }
+        BlockHeader block = books.certified();
+        if (block.position() < reader.minPosition) {
+            return false;
+        }
+        Optional<Answer> proof = books.read(reader.account);
+        var read = new Read(proof.map(proved -> proved.anchor().header()).orElse(block), proof);
+        reply(reader.client, READ_ANSWER_BYTES, () -> reader.answer.accept(Optional.of(read)));
+        return true;
     }
 
     private void receive(int sizeBytes, Runnable handling) {
@@ -163,11 +204,15 @@ final class Desk {
 
     private void reply(Client client, int sizeBytes, Runnable arrival) {
         if (machine.middleman().answersClients()) {
-            machine.port()
-                    .toClient(
-                            sizeBytes,
-                            world.plan().topology().oneWayMicros(machine.id(), client.homeNode),
-                            micros -> machine.agenda().post(client.agenda, micros, Task.of(arrival)));
+            send(client, sizeBytes, arrival);
         }
+    }
+
+    private void send(Client client, int sizeBytes, Runnable arrival) {
+        machine.port()
+                .toClient(
+                        sizeBytes,
+                        world.plan().topology().oneWayMicros(machine.id(), client.homeNode),
+                        micros -> machine.agenda().post(client.agenda, micros, Task.of(arrival)));
     }
 }

@@ -1,5 +1,10 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Tally;
+import coop.tidewater.lab.crowd.Waits;
+import coop.tidewater.lab.report.Report;
+import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.replica.host.StageTimer.Stage;
 import java.util.Comparator;
@@ -11,26 +16,27 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The figures of one run of a scenario. Rates and bytes are over the phase with the highest rate. */
-record Details(World world, Chronicle chronicle, Waits waits) {
+record Details(World world, Chronicle chronicle, Tally tally) {
     ObjectNode toJson() {
         Plan plan = world.plan();
         ObjectNode json = Json.object();
         ArrayNode phases = json.putArray("phases");
         for (int phase = 0; phase < plan.workload().phases().size(); phase++) {
-            Spread spread = Waits.of(waits.byPhase, phase);
+            Waits spread = tally.byPhase().get(phase);
             double seconds = plan.workload().phases().get(phase).seconds();
             phases.addObject()
                     .put("seconds", seconds)
                     .put("offered_per_s", Math.round(spread.offered() / seconds))
                     .put("receipted_per_s", Math.round(spread.receipted() / seconds))
-                    .set("wait_ms", Json.of(spread));
+                    .set("wait_ms", Json.of(spread))
+                    .set("read_ms", Json.of(tally.readsByPhase().get(phase)));
         }
-        json.put(
-                "worst_coop_p99_ms",
-                waits.byCoop.values().stream()
-                        .mapToDouble(coop -> coop.millisAt(99))
-                        .max()
-                        .orElse(0));
+        json.put("worst_coop_p99_ms", tally.worstCoopP99Millis());
+        json.set("read_ms", Json.of(Waits.sum(tally.readsByPhase())));
+        List<Performance.Payout> payouts = world.clients().stream()
+                .flatMap(clients -> clients.payouts().stream())
+                .toList();
+        json.set("batches", ReportJson.tree(Report.Batch.of(plan.workload(), payouts)));
         if (chronicle.aroundPeak().size() == 2) {
             addPeak(
                     json,
@@ -47,7 +53,7 @@ record Details(World world, Chronicle chronicle, Waits waits) {
                     Micros.toSeconds(chronicle.receiptsResumedMicros() - plan.healedMicros()));
         }
         if (!chronicle.comebacks().isEmpty()) {
-            json.set("untroubled_entry_wait_ms", Json.of(waits.untroubledEntry));
+            json.set("untroubled_entry_wait_ms", Json.of(tally.sparedEntry()));
             json.set("comebacks", chronicle.comebacks().toJson());
         }
         addTimeline(json.putArray("timeline"));
@@ -111,10 +117,13 @@ record Details(World world, Chronicle chronicle, Waits waits) {
         json.set("longest_uplink_queue_ms", Json.medianAndMax(healthy.stream().mapToDouble(this::longestQueueMillis)));
         json.putObject("watched_node")
                 .put("node", plan.watchedNode())
-                .put("share_of_actions", Json.rounded((double) waits.watchedEntry.offered() / waits.all.offered()))
+                .put(
+                        "share_of_actions",
+                        Json.rounded((double) tally.watchedEntry().offered()
+                                / Waits.sum(tally.byPhase()).offered()))
                 .put("mbit_out", Json.rounded(bytesOut.applyAsDouble(plan.watchedNode()) * megabitsPerByte))
                 .put("longest_uplink_queue_ms", longestQueueMillis(plan.watchedNode()))
-                .set("wait_ms", Json.of(waits.watchedEntry));
+                .set("wait_ms", Json.of(tally.watchedEntry()));
     }
 
     /** The mean of each stage among the waits that nodes timed, and among the slowest fiftieth of those. */
@@ -157,6 +166,7 @@ record Details(World world, Chronicle chronicle, Waits waits) {
 
     private void addTimeline(ArrayNode timeline) {
         for (Chronicle.Second second : chronicle.seconds()) {
+            int ofLoad = second.second() - (int) (world.plan().startMicros() / Micros.PER_SECOND);
             timeline.addObject()
                     .put("second", second.second())
                     .put("round", second.round())
@@ -167,7 +177,9 @@ record Details(World world, Chronicle chronicle, Waits waits) {
                     .put("receipts", second.receipts())
                     .put(
                             "p99_ms_of_those_due",
-                            Waits.of(waits.bySecond, second.second()).millisAt(99));
+                            ofLoad >= 0 && ofLoad < tally.bySecond().size()
+                                    ? tally.bySecond().get(ofLoad).millisAt(99)
+                                    : 0);
         }
     }
 }

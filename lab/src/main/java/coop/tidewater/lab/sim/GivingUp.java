@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Why a client ended without a receipt. Unlike a real one, it takes the first node's word that its number is used. */
 enum GivingUp {
-    /** The node passed the action's block by snapshot. The {@link Audit} sees that the action is in that block. */
+    /** The node passed the action's block by snapshot. The {@link FinalAudit} sees that the action is in that block. */
     TOLD_TO_ASK_ANOTHER,
     /** The node no longer keeps that block's receipts. The audit sees to that too. */
     TOLD_ALREADY_USED,

@@ -53,7 +53,7 @@ record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSe
 
     private Action action(World world, long nowMicros, RandomGenerator random) {
         int people = world.plan().population().people();
-        long signer = (long) people + random.nextInt(Foundation.HOSTILE_MEMBERS);
+        long signer = (long) world.cast().accounts() + random.nextInt(Foundation.HOSTILE_MEMBERS);
         long number = switch (abuse) {
             case SCATTERED_NUMBERS -> random.nextLong(Action.MAX_NUMBER);
             case HIGHEST_NUMBERS -> Action.MAX_NUMBER - random.nextInt(1_000);
@@ -69,6 +69,6 @@ record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSe
                         : new Operation.Join(0);
             default -> new Operation.Transfer(random.nextInt(people), 1);
         };
-        return CheapSigner.sign(world.genesis().hash(), signer, number, operation);
+        return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
     }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.Waits;
 import java.util.stream.DoubleStream;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -15,7 +16,7 @@ final class Json {
         return JsonNodeFactory.instance.objectNode();
     }
 
-    static ObjectNode of(Spread waits) {
+    static ObjectNode of(Waits waits) {
         return object().put("p50", waits.millisAt(50))
                 .put("p99", waits.millisAt(99))
                 .put("max", waits.millisAt(100));

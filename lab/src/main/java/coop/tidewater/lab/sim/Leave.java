@@ -50,7 +50,7 @@ final class Leave implements Trouble {
         running.forEach(machine -> machine.stop(false));
         running.clear();
         for (Machine machine : world.machines(nodes)) {
-            Seat seat = CheapSigner.newKeysFor(machine.id(), machine.random().nextInt(Integer.MAX_VALUE))
+            Seat seat = CheapNotary.newKeysFor(machine.id(), machine.random().nextInt(Integer.MAX_VALUE))
                     .seat();
             court(world).admit(seat);
             machine.rekey(seat);

@@ -60,7 +60,7 @@ final class Machine implements Clock {
     Machine(World world, int id, Agenda agenda, SplittableRandom random, Logbook logbook, Books books) {
         this(
                 world,
-                CheapSigner.seatOf(id),
+                CheapNotary.seatOf(id),
                 agenda,
                 random,
                 world.network().plug(agenda, random.split()),

@@ -45,7 +45,7 @@ record Mole(World world, Machine machine) implements Insider {
 
     @Override
     public Signature sign(Hash event) {
-        return new CheapSigner(machine.seat()).signEvent(event);
+        return new CheapNotary(machine.seat()).signEvent(event);
     }
 
     @Override

@@ -72,7 +72,7 @@ final class NodeProcess implements Effects, Port.Listener {
         this.machine = machine;
         this.costs = world.plan().costs();
         this.books = machine.books();
-        this.notary = new WatchedSigner(new CheapSigner(machine.seat()));
+        this.notary = new WatchedSigner(new CheapNotary(machine.seat()));
         Books.Head head = books.open();
         roster = head.nextRoster();
         processor = new Processor(
@@ -287,7 +287,7 @@ final class NodeProcess implements Effects, Port.Listener {
     public void screen(Message.ForwardBatch parcel) {
         signatures.screen(parcel.items().size(), () -> {
             List<Item> wellSigned = parcel.items().stream()
-                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapSigner::verifies)
+                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, CheapNotary::verifies)
                             instanceof CheckedItem.Signed)
                     .toList();
             post(replica -> replica.screened(parcel, wellSigned));

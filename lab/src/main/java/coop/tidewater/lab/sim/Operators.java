@@ -10,7 +10,6 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +22,10 @@ final class Operators {
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
     private final Map<Long, Long> actionsSigned = new HashMap<>();
-    private final List<Errand> errands = new ArrayList<>();
     private @Nullable Candidate candidate;
     private int keysMade;
+    private int actionsOpen;
+    private long position;
 
     Operators(World world) {
         this.world = world;
@@ -39,11 +39,10 @@ final class Operators {
     /** Takes the next step, once the last has its receipts and a running node shows what came of them. */
     void meet(long nowMicros) {
         Membership.Motion motion = motions.peek();
-        if (motion == null || nowMicros < motion.micros() || errands.stream().anyMatch(errand -> errand.isOpen)) {
+        if (motion == null || nowMicros < motion.micros() || actionsOpen > 0) {
             return;
         }
-        long position =
-                errands.stream().mapToLong(errand -> errand.position).max().orElse(0);
+
         world.honestMachines().stream()
                 .filter(machine -> machine.process().isPresent())
                 .map(Machine::books)
@@ -55,7 +54,7 @@ final class Operators {
     private void further(Membership.Motion motion, Books books) {
         Governance governance = books.governance();
         if (candidate == null) {
-            candidate = CheapSigner.newKeysFor(motion.node(), ++keysMade);
+            candidate = CheapNotary.newKeysFor(motion.node(), ++keysMade);
         }
         Roster roster = governance.roster();
         boolean isSeated = roster.creatorOf(motion.node()) >= 0;
@@ -100,7 +99,11 @@ final class Operators {
     private void sign(Seat seat, Operation operation, Governance governance) {
         long account = governance.operatorAccount(seat.id()).orElseThrow();
         long number = actionsSigned.merge(account, 1L, Long::sum) - 1;
-        Action action = CheapSigner.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
-        errands.add(world.crowds().getFirst().sendFrom(seat.id(), action));
+        Action action = CheapNotary.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
+        actionsOpen++;
+        world.clients().getFirst().send(action, seat.id(), receipted -> {
+            actionsOpen--;
+            position = Math.max(position, receipted);
+        });
     }
 }

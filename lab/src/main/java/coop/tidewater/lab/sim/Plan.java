@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
@@ -31,7 +32,55 @@ record Plan(
         List<Spell> spells,
         int watchedNode,
         double watchedShare,
-        Membership membership) {
+        Membership membership,
+        ClientKind client) {
+
+    /** With the workload's own client. */
+    Plan(
+            long seed,
+            Population population,
+            IntFunction<Rules> rules,
+            IntFunction<Pace> pace,
+            Topology topology,
+            Costs costs,
+            boolean isRealistic,
+            long startMicros,
+            List<Spell> spells,
+            int watchedNode,
+            double watchedShare,
+            Membership membership) {
+        this(
+                seed,
+                population,
+                rules,
+                pace,
+                topology,
+                costs,
+                isRealistic,
+                startMicros,
+                spells,
+                watchedNode,
+                watchedShare,
+                membership,
+                ClientKind.FIXED);
+    }
+
+    Plan with(ClientKind otherClient) {
+        return new Plan(
+                seed,
+                population,
+                rules,
+                pace,
+                topology,
+                costs,
+                isRealistic,
+                startMicros,
+                spells,
+                watchedNode,
+                watchedShare,
+                membership,
+                otherClient);
+    }
 
     /** A trouble, and for how long. */
     record Spell(long fromMicros, long untilMicros, Trouble trouble) {}

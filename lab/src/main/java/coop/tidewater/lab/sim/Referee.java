@@ -12,6 +12,7 @@ import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Checks the promises that span nodes, as the run goes. Any thread may tell it what it saw. */
@@ -36,6 +37,10 @@ final class Referee {
         findings.add(promise, how);
     }
 
+    Findings findings() {
+        return findings;
+    }
+
     List<Violation> violations() {
         return findings.violations();
     }
@@ -56,18 +61,22 @@ final class Referee {
         return Objects.requireNonNull(certified.get(height));
     }
 
-    /** A client rejects an answer from before its receipt. Any other must be of the agreed order, and show the action. */
-    void confirmed(Errand errand, Answer answer) {
+    /** A read must be of the agreed order, and show its reader's last saved action if it is as new as that. */
+    void proved(Answer answer, Optional<SimulatedClients.Saved> lastSaved) {
         BlockHeader block = answer.anchor().header();
         if (block.height() > 0 && !block.equals(agreed.get(block.height()))) {
             broken(Promise.P4, "a read hangs from " + block + ", which is not in the order");
         }
-        boolean showsAction = answer.open(new Query.OfAccount(errand.action.signer()))
-                .filter(account -> !account.used().showsFree(errand.action.number()))
-                .isPresent();
-        if (answer.position() >= errand.position && !showsAction) {
-            broken(Promise.P4, "a read at " + answer.position() + " lacks what was receipted at " + errand.position);
-        }
+        lastSaved.filter(saved -> answer.position() >= saved.position()).ifPresent(saved -> {
+            boolean showsAction = answer.open(new Query.OfAccount(saved.action().signer()))
+                    .filter(account -> !account.used().showsFree(saved.action().number()))
+                    .isPresent();
+            if (!showsAction) {
+                broken(
+                        Promise.P4,
+                        "a read at " + answer.position() + " lacks what was receipted at " + saved.position());
+            }
+        });
     }
 
     void signed(int node, Roster roster, long round) {

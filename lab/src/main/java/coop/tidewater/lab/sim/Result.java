@@ -1,6 +1,8 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.crowd.Tally;
+import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.protocol.crypto.Hash;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,8 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 record Result(
         long seed,
         List<Violation> violations,
-        Spread waits,
-        Spread healthyEntryWaits,
+        Waits waits,
+        Waits healthyEntryWaits,
         int maxEventsHeld,
         Counts counts,
         long simulatedMicros,
@@ -23,10 +25,10 @@ record Result(
         ObjectNode details) {
 
     static Result of(World world, Chronicle chronicle, long simulatedMicros) {
-        var waits = new Waits(world.plan());
-        world.crowds().forEach(crowd -> waits.add(crowd.waits()));
+        Tally tally = Tally.empty(world.plan().workload());
+        world.clients().forEach(clients -> tally.add(clients.tally()));
         var counts = new Counts();
-        world.crowds().forEach(crowd -> counts.add(crowd.counts()));
+        tally.counts().forEach(counts::add);
         world.honestMachines().forEach(machine -> counts.add(machine.counts()));
         counts.add(
                 "events_in_stalls_after_a_change_of_roster",
@@ -40,8 +42,8 @@ record Result(
         return new Result(
                 world.plan().seed(),
                 world.referee().violations(),
-                waits.all,
-                waits.healthyEntry,
+                Waits.sum(tally.byPhase()),
+                tally.healthyEntry(),
                 chronicle.maxEventsHeld(),
                 counts,
                 simulatedMicros,
@@ -50,7 +52,7 @@ record Result(
                         .books()
                         .certified()
                         .hash(world.genesis().hash()),
-                world.plan().isRealistic() ? Json.object() : new Details(world, chronicle, waits).toJson());
+                world.plan().isRealistic() ? Json.object() : new Details(world, chronicle, tally).toJson());
     }
 
     boolean passed() {

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.ClientOption;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
@@ -104,6 +105,9 @@ public final class SimCommand implements Callable<Integer> {
     private double timeFactor = 1;
 
     @Mixin
+    private ClientOption client;
+
+    @Mixin
     private SimOptions tuning;
 
     private final Path root = Path.of(System.getProperty("commons.root", "."));
@@ -158,6 +162,7 @@ public final class SimCommand implements Callable<Integer> {
                                 && scaling().equals(Scaling.NONE))
                 .put("model", STAND_INS + LINKS);
         report.putObject("options")
+                .put("client", client.kind().toString())
                 .put("first_seed", firstSeed)
                 .put("peak_seconds", seconds)
                 .put("rate_factor", rateFactor)
@@ -175,9 +180,9 @@ public final class SimCommand implements Callable<Integer> {
 
     private static Workload supported(Workload workload) {
         if (workload.hasDevices()
-                || !workload.batches().isEmpty()
+                || workload.hasBulkPayments()
                 || !workload.abusers().isEmpty()) {
-            throw new WorkloadException(workload.name() + ": the simulator has no devices, batches or abusers");
+            throw new WorkloadException(workload.name() + ": the simulator has no devices, bulk batches or abusers");
         }
         return workload;
     }
@@ -240,7 +245,8 @@ public final class SimCommand implements Callable<Integer> {
                 .map(offset -> firstSeed + offset);
     }
 
-    private Result run(Plan plan, int runThreads) {
+    private Result run(Plan withAnyClient, int runThreads) {
+        Plan plan = withAnyClient.with(client.kind());
         if (isVerbose) {
             say(plan.toString());
         }

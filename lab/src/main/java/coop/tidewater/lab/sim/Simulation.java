@@ -1,11 +1,15 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Probe;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.replica.host.Progress;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,6 +27,7 @@ final class Simulation {
     private final Chronicle chronicle;
     private final Operators operators;
     private final Cues cues;
+    private final List<Probe> probes = new ArrayList<>();
 
     private Simulation(Plan plan, Scheduler scheduler, Consumer<Chronicle.Second> onlooker) {
         this.plan = plan;
@@ -62,13 +67,15 @@ final class Simulation {
     private void play() {
         long calmMicros = Math.max(plan.loadEndMicros(), plan.healedMicros());
         advanceUntil(() -> cues.isEmpty() && scheduler.nowMicros() >= calmMicros, Micros.NEVER);
-        world.honestMachines().forEach(machine -> world.crowds().getFirst().probe(machine.id()));
+        double nowSeconds = world.crowds().getFirst().seconds();
+        world.honestMachines()
+                .forEach(machine -> probes.add(world.clients().getFirst().probe(machine.id(), nowSeconds, () -> {})));
         if (!advanceUntil(() -> unfinishedBusiness().isEmpty(), calmMicros + PATIENCE_MICROS)) {
             unfinishedBusiness()
                     .ifPresent(what -> world.referee().broken(Promise.P6, "long after all had healed, " + what));
         }
         if (isSound()) {
-            Audit.of(world);
+            FinalAudit.of(world);
         }
     }
 
@@ -107,8 +114,14 @@ final class Simulation {
                 return Optional.of("node " + machine.id() + " was not keeping up: " + progress);
             }
         }
-        int open = world.crowds().stream().mapToInt(Crowd::errandsOpen).sum();
-        return open == 0 ? Optional.empty() : Optional.of(open + " actions had no answer");
+        if (!world.clients().stream().allMatch(Clients::areDone)) {
+            return Optional.of(
+                    world.clients().stream().mapToInt(Clients::requestsOpen).sum() + " requests had no answer");
+        }
+        return probes.stream()
+                .filter(probe -> !probe.isOver())
+                .findFirst()
+                .map(probe -> "node " + probe.node() + " gave no receipt and current read");
     }
 
     private boolean isSound() {

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,8 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class Summary {
     private final List<Long> failedSeeds = new ArrayList<>();
     private final Set<Promise> broken = new HashSet<>();
-    private final Spread waits = new Spread();
-    private final Spread healthyEntryWaits = new Spread();
+    private final Waits waits = new Waits();
+    private final Waits healthyEntryWaits = new Waits();
     private final Counts counts = new Counts();
     private final Counts seedsWithCount = new Counts();
     private final Map<RarePath, Integer> seedsByRarePath = new EnumMap<>(RarePath.class);
@@ -56,9 +57,7 @@ final class Summary {
         failedSeeds().forEach(json.putArray("failed_seeds")::add);
         ObjectNode promises = json.putObject("promises");
         for (Promise promise : Promise.values()) {
-            promises.put(
-                    promise == Promise.CREDITS_CONSERVED ? "credits_conserved" : promise.name(),
-                    !broken.contains(promise));
+            promises.put(promise.label(), !broken.contains(promise));
         }
         json.put("simulated_seconds", Math.round(Micros.toSeconds(simulatedMicros)))
                 .put("offered", waits.offered())

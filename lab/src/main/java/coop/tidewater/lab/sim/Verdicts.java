@@ -22,7 +22,7 @@ final class Verdicts {
                 ? known
                 : byEvent.computeIfAbsent(
                         event.hash(),
-                        _ -> CheapSigner.checker(network).apply(event, roster).evidence().stream()
+                        _ -> CheapNotary.checker(network).apply(event, roster).evidence().stream()
                                 .noneMatch(Evidence.Forgery.class::isInstance));
     }
 }

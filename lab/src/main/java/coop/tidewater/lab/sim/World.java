@@ -1,10 +1,13 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.lab.crowd.Cast;
+import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Scheduler;
-import coop.tidewater.lab.workload.Draws;
+import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.replica.host.ReplicaSettings;
 import java.util.ArrayList;
@@ -25,27 +28,25 @@ final class World {
     private final Referee referee;
     private final Verdicts verdicts;
     private final Cues cues = new Cues();
-    private final List<Draws> draws;
+    private final Cast cast;
     private final List<Machine> machines = new ArrayList<>();
-    private final List<Crowd> crowds = new ArrayList<>();
+    private final List<SimulatedClients> crowds = new ArrayList<>();
     private final List<List<Machine>> wiredTogether = new ArrayList<>();
 
     World(Plan plan, Scheduler scheduler) {
         this.plan = plan;
         referee = new Referee(plan.nodes());
-        foundation = Foundation.of(plan);
+        cast = new Cast(plan.population(), plan.isRealistic() ? Foundation.CREDITS_EACH : Population.STARTING_CREDITS);
+        foundation = Foundation.of(plan, cast);
         genesis = foundation.genesis();
         verdicts = new Verdicts(genesis.hash());
         settings = new ReplicaSettings(
                 plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), foundation.replayLimit());
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
-        draws = plan.workload().phases().stream()
-                .map(phase -> new Draws(plan.population(), phase.traffic()))
-                .toList();
         var random = new SplittableRandom(plan.seed());
         int crowdCount = plan.isRealistic() ? 1 : CROWDS_AT_SCALE;
         for (int crowd = 0; crowd < crowdCount; crowd++) {
-            crowds.add(new Crowd(this, crowd, crowdCount, scheduler.newAgenda(), random.split()));
+            crowds.add(new SimulatedClients(this, new Share(crowd, crowdCount), scheduler.newAgenda()));
         }
         for (int node = 0; node < plan.nodes(); node++) {
             Logbook logbook = foundation.logbooks().apply(random.split());
@@ -99,11 +100,15 @@ final class World {
         return referee;
     }
 
-    Draws draws(int phase) {
-        return draws.get(phase);
+    Cast cast() {
+        return cast;
     }
 
-    List<Crowd> crowds() {
+    List<Clients> clients() {
+        return crowds.stream().map(SimulatedClients::model).toList();
+    }
+
+    List<SimulatedClients> crowds() {
         return crowds;
     }
 

@@ -73,7 +73,7 @@ class AttacksTest {
         };
     }
 
-    /** A {@link CheapSigner} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
+    /** A {@link CheapNotary} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
     private static Event signedAgain(Event event) {
         byte[] signature = event.signature().bytes().clone();
         signature[Signature.BYTES - 1] ^= 1;

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.wire.Message;
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -114,7 +115,7 @@ class ForgedCertificatesTest {
                 real.next().epoch(),
                 IntStream.range(0, 4)
                         .mapToObj(
-                                seat -> CheapSigner.newKeysFor(seat, 100 + seat).seat())
+                                seat -> CheapNotary.newKeysFor(seat, 100 + seat).seat())
                         .toList());
         BlockHeader last = real.lastBlock().header();
         var header = new BlockHeader(

@@ -51,12 +51,12 @@ class ReplacedKeyTest {
         public void begin(World world) {
             world.machines(REPLACED)
                     .forEach(machine -> machine.restartAs(
-                            CheapSigner.newKeysFor(machine.id(), 1).seat()));
+                            CheapNotary.newKeysFor(machine.id(), 1).seat()));
         }
 
         @Override
         public void end(World world) {
-            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapSigner.seatOf(machine.id())));
+            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapNotary.seatOf(machine.id())));
         }
     }
 

@@ -72,7 +72,7 @@ class StallsTest {
 
     private static Roster roster(long epoch, int... nodes) {
         return new Roster(
-                epoch, IntStream.of(nodes).mapToObj(CheapSigner::seatOf).toList());
+                epoch, IntStream.of(nodes).mapToObj(CheapNotary::seatOf).toList());
     }
 
     private static BitSet group(int... nodes) {

@@ -1,11 +1,14 @@
 package coop.tidewater.lab.sim.store;
 
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.BlockHeader;
+
 /** What a node can tell a client about an action. */
 public sealed interface Fate {
     /** It may yet be applied. */
     record Open() implements Fate {}
 
-    record Receipted(long position) implements Fate {}
+    record Receipted(long position, Outcome outcome, BlockHeader block) implements Fate {}
 
     /**
      * Its number is used: by another action, or by itself in a block below the oldest whose receipts must be kept.

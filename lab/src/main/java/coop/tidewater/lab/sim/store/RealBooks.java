@@ -226,7 +226,8 @@ public final class RealBooks implements Books {
         if (!receipt.inclusion().isIn(receipt.block().header())) {
             throw new IllegalStateException("the receipt for position " + receipt.position() + " does not verify");
         }
-        return new Fate.Receipted(receipt.position());
+        return new Fate.Receipted(
+                receipt.position(), receipt.outcome(), receipt.block().header());
     }
 
     @Override

@@ -37,7 +37,7 @@ import java.util.function.BiFunction;
  * apply each signer's number at most once, but nothing is computed from the actions except a running hash.
  */
 public final class StandInHistory {
-    private record Placement(Hash action, long position) {}
+    private record Placement(Hash action, long position, long height) {}
 
     private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster) {}
 
@@ -76,7 +76,7 @@ public final class StandInHistory {
             CheckedEvent checked = check.apply(event, roster);
             evidence.addAll(checked.evidence());
             for (Action action : checked.actions()) {
-                if (place(action, previous.position() + entries.size() + 1)) {
+                if (place(action, previous.position() + entries.size() + 1, previous.height() + 1)) {
                     entries.add(new BlockBody.Entry(action, Outcome.DONE));
                 }
             }
@@ -106,8 +106,8 @@ public final class StandInHistory {
                 : Objects.requireNonNull(pages.get(block.height())).nextRoster();
     }
 
-    private boolean place(Action action, long position) {
-        return placements.putIfAbsent(SignerNumber.of(action), new Placement(action.id(), position)) == null;
+    private boolean place(Action action, long position, long height) {
+        return placements.putIfAbsent(SignerNumber.of(action), new Placement(action.id(), position, height)) == null;
     }
 
     /** One node's progress through the history. What it has seen certified is on its disk at once. */
@@ -269,7 +269,11 @@ public final class StandInHistory {
                 return new Fate.Open();
             }
             return placement.action().equals(action.id())
-                    ? new Fate.Receipted(placement.position())
+                    ? new Fate.Receipted(
+                            placement.position(),
+                            Outcome.DONE,
+                            Objects.requireNonNull(pages.get(placement.height()))
+                                    .header())
                     : new Fate.Closed(0, false);
         }
 

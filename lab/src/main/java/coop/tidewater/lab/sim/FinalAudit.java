@@ -1,33 +1,37 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.check.Balances;
+import coop.tidewater.lab.check.ChainCheck;
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.SignerNumber;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Governance;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.Optional;
 
-/** The checks at the end of a run: what clients were told, against the final order and state. */
-final class Audit {
+/** The checks at the end of a run: the benchmark's own checks of the clients' records, and those that take a look inside the nodes. */
+final class FinalAudit {
 
     private record Use(Hash action, long height) {}
 
     private final World world;
     private final Referee referee;
     private final Books books;
-    private final List<Hash> order = new ArrayList<>();
     private final Map<SignerNumber, Use> uses = new HashMap<>();
 
-    private Audit(World world, Books books) {
+    private FinalAudit(World world, Books books) {
         this.world = world;
         this.referee = world.referee();
         this.books = books;
@@ -35,32 +39,41 @@ final class Audit {
 
     /** The referee has seen that all nodes' blocks are the same, so one node's will do. */
     static void of(World world) {
-        var audit = new Audit(world, world.honestMachines().getFirst().books());
+        var audit = new FinalAudit(world, world.honestMachines().getFirst().books());
         audit.readOrder();
-        world.crowds().forEach(audit::checkAnswers);
-        audit.countCredits();
+        world.crowds().forEach(audit::checkClosures);
         world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.books()));
         audit.checkConvictions();
         world.honestMachines().forEach(machine -> machine.books().readEveryPost());
     }
 
     private void readOrder() {
+        Findings findings = referee.findings();
+        var chain = new ChainCheck(
+                world.genesis().hash(),
+                world.genesis().header(),
+                world.crowds().stream()
+                        .map(crowd -> new OrderCheck(crowd.history(), findings))
+                        .toList(),
+                world.plan().isRealistic() ? Optional.of(provedBalances()) : Optional.empty(),
+                findings);
         for (long height = 1; height <= books.certified().height(); height++) {
             Block block = referee.block(height);
             if (!block.hasItsBody()) {
                 referee.broken(Promise.P1, "the body of block " + height + " is not the one that was certified");
             }
-            for (BlockBody.Leaf leaf : BlockBody.of(block).leaves()) {
-                order.add(leaf.transaction().id());
-                if (!(leaf.transaction() instanceof Action action)) {
-                    continue;
-                }
+            BlockBody body = BlockBody.of(block);
+            chain.follow(block.header(), body);
+            for (BlockBody.Entry entry : body.entries()) {
+                Action action = entry.action();
                 var use = new Use(action.id(), block.header().height());
-                if (uses.put(SignerNumber.of(action), use) != null || !CheapSigner.verifies(action)) {
-                    referee.broken(Promise.P3, action + " was applied twice, or unsigned, at " + order.size());
+                if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
+                    referee.broken(Promise.P3, action + " was applied twice, or unsigned, in block " + height);
                 }
             }
         }
+        // The referee has judged P5 as the run went, by rounds and not by receipts.
+        chain.finish(List.of());
     }
 
     /** The referee took each block when it was new. It must still be on the disks, after all that they have been through. */
@@ -79,18 +92,12 @@ final class Audit {
     /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */
     private static List<Long> proofsIn(Block block) {
         return block.forgedEvents().stream()
-                .map(event -> CheapSigner.tagOf(event.signature()))
+                .map(event -> CheapNotary.tagOf(event.signature()))
                 .toList();
     }
 
-    private void checkAnswers(Crowd crowd) {
-        for (Errand errand : crowd.receipted()) {
-            if (errand.position > order.size()
-                    || !order.get((int) errand.position - 1).equals(errand.action.id())) {
-                referee.broken(Promise.P1, errand.action + " is not at " + errand.position + ", as its receipt says");
-            }
-        }
-        for (Crowd.Closure closure : crowd.closures()) {
+    private void checkClosures(SimulatedClients crowd) {
+        for (SimulatedClients.Closure closure : crowd.closures()) {
             Use use = uses.get(SignerNumber.of(closure.action()));
             if (use == null) {
                 referee.broken(Promise.P1, closure.action() + " was refused for a number that is not used");
@@ -112,19 +119,16 @@ final class Audit {
         }
     }
 
-    private void countCredits() {
-        if (!world.plan().isRealistic()) {
-            return;
+    private Balances provedBalances() {
+        Cast cast = world.cast();
+        var balances = Balances.of(cast.accounts(), cast::startingCredits, referee.findings());
+        for (int account = 0; account < cast.accounts(); account++) {
+            Answer answer = books.read(account).orElseThrow();
+            balances.proved(
+                    account,
+                    answer.open(new Query.OfAccount(account)).orElseThrow().balance(),
+                    answer.position());
         }
-        int people = world.plan().population().people();
-        long credits = LongStream.range(0, people)
-                .map(person -> books.read(person)
-                        .flatMap(answer -> answer.open(new Query.OfAccount(person)))
-                        .orElseThrow()
-                        .balance())
-                .sum();
-        if (credits != people * Foundation.CREDITS_EACH) {
-            referee.broken(Promise.CREDITS_CONSERVED, people + " accounts hold " + credits + " credits");
-        }
+        return balances;
     }
 }

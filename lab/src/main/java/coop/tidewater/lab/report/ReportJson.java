@@ -3,6 +3,7 @@ package coop.tidewater.lab.report;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -10,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
 /** Reports and records as JSON. It has no infinity, so that is written as 1e999, which parsers read as infinity. */
-public final class Json {
+public final class ReportJson {
     private static final int DECIMAL_PLACES = 3;
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -29,10 +30,14 @@ public final class Json {
         }
     }
 
-    private Json() {}
+    private ReportJson() {}
 
     public static String write(Object value) {
         return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+    }
+
+    public static JsonNode tree(Object value) {
+        return MAPPER.valueToTree(value);
     }
 
     public static ShareRecord readRecord(String json) {

@@ -1,0 +1,169 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.crowd.Arrivals;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Cue;
+import coop.tidewater.lab.crowd.Nodes;
+import coop.tidewater.lab.crowd.Reply;
+import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.crowd.Timers;
+import coop.tidewater.lab.crowd.Variation;
+import coop.tidewater.lab.sim.store.Fate;
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One share of the benchmark's own {@link Clients}, on an agenda, with the trips to the nodes' desks and back. */
+final class SimulatedClients implements Timers, Nodes {
+    private static final Reply TAKEN = new Reply.Taken();
+    private static final Reply REFUSED = new Reply.Failed(new Problem(Problem.Code.OVERLOADED, ""));
+    private static final Reply NOT_READY = new Reply.Failed(new Problem(Problem.Code.NOT_READY, ""));
+
+    /** A node has said that the action's number is used, and had no receipt for it. */
+    record Closure(Action action, Fate.Closed fate) {}
+
+    /** An action that a client has the receipt of. */
+    record Saved(Action action, long position) {}
+
+    private final World world;
+    private final Plan plan;
+    private final Agenda agenda;
+    private final History history;
+    private final Clients clients;
+    private final Queue<Supplier<Cue>> drawn = new ArrayDeque<>();
+    private final Arrivals arrivals;
+    private final List<Closure> closures = new ArrayList<>();
+    /** Kept only where the ledgers can prove an account, which must then show it. */
+    private final Map<Long, Saved> lastSaved = new HashMap<>();
+
+    SimulatedClients(World world, Share share, Agenda agenda) {
+        this.world = world;
+        this.plan = world.plan();
+        this.agenda = agenda;
+        Hash network = world.genesis().hash();
+        var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
+        var stage = new Stage(
+                world.cast(), new PlannedHealth(plan), share, network, new CheapSigner(plan, network), variation);
+        history = new History(world.referee().findings());
+        clients = new Clients(stage, this, this, history);
+        arrivals = new Arrivals(stage, 0, drawn::add);
+        awaitCue();
+    }
+
+    Clients model() {
+        return clients;
+    }
+
+    History history() {
+        return history;
+    }
+
+    List<Closure> closures() {
+        return closures;
+    }
+
+    @Override
+    public double seconds() {
+        return Micros.toSeconds(agenda.nowMicros() - plan.startMicros());
+    }
+
+    @Override
+    public void at(double seconds, Runnable task) {
+        agenda.at(plan.startMicros() + Micros.ofSeconds(seconds) + 1, task);
+    }
+
+    @Override
+    public void submit(Action action, boolean isRepeat, int node, Listener listener) {
+        Desk.Client client = clientFor(action.signer());
+        Optional<Runnable> onTaken = plan.client() == ClientKind.LIBRARY
+                ? Optional.of(() -> listener.hear(TAKEN, node, seconds()))
+                : Optional.empty();
+        ask(
+                client,
+                node,
+                desk -> desk.submit(
+                        client,
+                        action,
+                        isRepeat,
+                        onTaken,
+                        fate -> listener.hear(replyTo(action, fate), node, seconds())));
+    }
+
+    /** Whatever the query, it is the reader's account that is proved, and that is checked. */
+    @Override
+    public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
+        Desk.Client client = clientFor(reader);
+        Optional<Saved> saved = Optional.ofNullable(lastSaved.get(reader));
+        ask(
+                client,
+                node,
+                desk -> desk.read(client, reader, minPosition, answer -> {
+                    answer.flatMap(Desk.Read::proof)
+                            .ifPresent(proof -> world.referee().proved(proof, saved));
+                    listener.hear(
+                            answer.<Reply>map(read -> new Reply.Value(read.block(), false))
+                                    .orElse(NOT_READY),
+                            node,
+                            seconds());
+                }));
+    }
+
+    private void awaitCue() {
+        while (drawn.isEmpty()) {
+            if (!arrivals.drawNext()) {
+                return;
+            }
+        }
+        Cue cue = drawn.remove().get();
+        at(cue.due().seconds(), () -> {
+            clients.perform(cue);
+            awaitCue();
+        });
+    }
+
+    private Reply replyTo(Action action, Fate fate) {
+        return switch (fate) {
+            case Fate.Open _ -> REFUSED;
+            case Fate.Receipted(long position, Outcome outcome, BlockHeader block) -> {
+                if (plan.isRealistic()) {
+                    lastSaved.put(action.signer(), new Saved(action, position));
+                }
+                yield new Reply.Receipted(position, outcome, block);
+            }
+            case Fate.Closed closed -> {
+                closures.add(new Closure(action, closed));
+                yield new Reply.Forgotten(
+                        (closed.saysAskAnother() ? GivingUp.TOLD_TO_ASK_ANOTHER : GivingUp.TOLD_ALREADY_USED)
+                                .countName());
+            }
+        };
+    }
+
+    private Desk.Client clientFor(long account) {
+        return new Desk.Client(agenda, world.cast().homeOf((int) account) % plan.nodes());
+    }
+
+    private void ask(Desk.Client client, int node, Consumer<Desk> request) {
+        Machine machine = world.machines().get(node);
+        long tripMicros = plan.topology().oneWayMicros(client.homeNode(), node);
+        agenda.post(machine.agenda(), agenda.nowMicros() + tripMicros, Task.of(() -> machine.serve(request)));
+    }
+}
