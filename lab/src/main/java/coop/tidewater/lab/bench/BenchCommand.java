@@ -75,7 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        Plan plan = planOptions.plan();
+        BenchPlan plan = planOptions.plan();
         requireSupported(plan);
         output.requireWritable();
         int processes = realNodes == null ? plan.nodes() : realNodes;
@@ -117,7 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
         return output.report(plan, options, List.of(record));
     }
 
-    private ShareRecord run(Plan plan, LocalNetwork network, Genesis genesis, Duration countdown)
+    private ShareRecord run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
             throws InterruptedException, ExecutionException {
         try (var clients = new ClientMachine(
                         plan,
@@ -151,7 +151,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private void requireSupported(Plan plan) {
+    private void requireSupported(BenchPlan plan) {
         if (keptMegabytes != null) {
             throw new WorkloadException("--keep-mb is not supported yet: nodes have no archives");
         }

@@ -8,8 +8,8 @@ import coop.tidewater.lab.abuse.Harm;
 import coop.tidewater.lab.abuse.Victim;
 import coop.tidewater.lab.check.Balances;
 import coop.tidewater.lab.check.ChainCheck;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
-import coop.tidewater.lab.check.History;
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Outage;
@@ -54,11 +54,11 @@ final class ClientMachine implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
-    private final Plan plan;
+    private final BenchPlan plan;
     private final List<NodeAccess> endpoints;
     private final Findings findings;
     private final Consumer<String> progress;
-    private final History history;
+    private final ClientHistory history;
     private final Transport transport;
     private final Verifier verifier;
     private final Connections connections;
@@ -68,7 +68,7 @@ final class ClientMachine implements AutoCloseable {
     private List<List<Harm>> harms = List.of();
 
     ClientMachine(
-            Plan plan,
+            BenchPlan plan,
             Share share,
             ClientKind client,
             Hash network,
@@ -79,7 +79,7 @@ final class ClientMachine implements AutoCloseable {
         this.endpoints = endpoints;
         this.findings = findings;
         this.progress = progress;
-        history = new History(findings);
+        history = new ClientHistory(findings);
         transport = new Transport(
                 Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
@@ -140,7 +140,7 @@ final class ClientMachine implements AutoCloseable {
 
     /** Adds a receipt that another client got to those that are checked against the final order. */
     void alsoHold(Receipt receipt) {
-        int entry = history.sent(receipt.actionId(), History.Nature.MAY_BE_REJECTED, Double.NaN);
+        int entry = history.sent(receipt.actionId(), ClientHistory.Nature.MAY_BE_REJECTED, Double.NaN);
         history.receipted(entry, Placement.of(receipt.position(), receipt.outcome()), Double.NaN);
     }
 

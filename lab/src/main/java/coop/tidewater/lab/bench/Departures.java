@@ -29,7 +29,7 @@ final class Departures implements AutoCloseable {
     private final Founder founder;
     private final Genesis genesis;
     private final List<LocalNode> nodes;
-    private final Operators operators;
+    private final OperatorClients operators;
     private final Consumer<String> progress;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("operators").daemon().factory());
@@ -37,12 +37,12 @@ final class Departures implements AutoCloseable {
     private final Set<Integer> away = new HashSet<>();
     private int returns;
 
-    Departures(Plan plan, Genesis genesis, LocalNetwork network, Consumer<String> progress) {
+    Departures(BenchPlan plan, Genesis genesis, LocalNetwork network, Consumer<String> progress) {
         this.founder = new Founder(plan);
         this.genesis = genesis;
         this.nodes = network.nodes();
         this.progress = progress;
-        operators = new Operators(
+        operators = new OperatorClients(
                 founder,
                 genesis,
                 network.endpoints().stream().map(NodeAccess::forClients).toList());

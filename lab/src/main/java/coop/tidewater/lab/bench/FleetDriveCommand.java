@@ -71,7 +71,7 @@ final class FleetDriveCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         RunClock clock = RunClock.startingAt(Instant.ofEpochSecond(startEpochSeconds));
         Share share = new Share(shareIndex, shares);
-        Plan plan = planOptions.plan();
+        BenchPlan plan = planOptions.plan();
         requireSupported(plan);
         Output.requireWritable(recordFile);
         plan.cast().deriveKeys(share);
@@ -114,7 +114,7 @@ final class FleetDriveCommand implements Callable<Integer> {
         throw new WorkloadException("the time of --start-at came before any node had answered");
     }
 
-    private static void requireSupported(Plan plan) {
+    private static void requireSupported(BenchPlan plan) {
         for (Fault fault : plan.workload().faults()) {
             if (fault.effect() instanceof Fault.Leave) {
                 throw new WorkloadException("the fault " + fault.name() + " is not supported on separate machines yet");

@@ -39,7 +39,7 @@ final class FleetMergeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Plan plan = planOptions.plan();
+        BenchPlan plan = planOptions.plan();
         output.requireWritable();
         List<ShareRecord> records = new ArrayList<>();
         for (Path file : files) {

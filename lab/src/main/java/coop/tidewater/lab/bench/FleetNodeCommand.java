@@ -119,7 +119,7 @@ final class FleetNodeCommand implements Callable<Integer> {
     }
 
     private Launch prepare() throws IOException {
-        Plan plan = planOptions.plan();
+        BenchPlan plan = planOptions.plan();
         if (index < 0 || index >= plan.nodes()) {
             throw new WorkloadException("--index must be from 0 to " + (plan.nodes() - 1));
         }
@@ -159,7 +159,7 @@ final class FleetNodeCommand implements Callable<Integer> {
         return new Launch(part.command(honest), part);
     }
 
-    private void found(Plan plan, List<Integer> here, List<Address> peers) throws IOException {
+    private void found(BenchPlan plan, List<Integer> here, List<Address> peers) throws IOException {
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(foundingState(), peers);
         for (int node : here) {

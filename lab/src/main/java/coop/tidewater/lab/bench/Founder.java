@@ -22,10 +22,10 @@ final class Founder {
     private static final long FOUNDING_MILLIS =
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
-    private final Plan plan;
+    private final BenchPlan plan;
     private final Cast cast;
 
-    Founder(Plan plan) {
+    Founder(BenchPlan plan) {
         this.plan = plan;
         cast = plan.cast();
     }

@@ -2,7 +2,7 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.lab.played.PlayedNodes;
-import coop.tidewater.lab.wan.Conditions;
+import coop.tidewater.lab.wan.NetworkState;
 import coop.tidewater.lab.wan.Proxy;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.node.config.Address;
@@ -26,7 +26,7 @@ final class LocalNetwork implements AutoCloseable {
     /** One node's 299 links are as many as a whole network of this size has. */
     private static final int PROXIED_LIKE_NODES = 25;
 
-    private final Plan plan;
+    private final BenchPlan plan;
     private final boolean wide;
     private final int realNodes;
     private final Scratch scratch;
@@ -37,14 +37,14 @@ final class LocalNetwork implements AutoCloseable {
     private Optional<PlayedNodes> played = Optional.empty();
 
     /** @param realNodes all of them, or 1 if the others are {@link PlayedNodes} */
-    LocalNetwork(Plan plan, int realNodes, boolean wide, Path parentFolder) throws IOException {
+    LocalNetwork(BenchPlan plan, int realNodes, boolean wide, Path parentFolder) throws IOException {
         this.plan = plan;
         this.wide = wide;
         this.realNodes = realNodes;
         scratch = new Scratch(parentFolder);
         proxy = new Proxy(
                 realNodes < plan.nodes() ? PROXIED_LIKE_NODES : realNodes,
-                Conditions.calm(wide),
+                NetworkState.calm(wide),
                 plan.workload().random("loss"));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
@@ -55,7 +55,7 @@ final class LocalNetwork implements AutoCloseable {
         boolean losesPower =
                 plan.workload().faults().stream().anyMatch(fault -> fault.effect() instanceof Fault.PowerLoss);
         Path shim = losesPower ? VolatileDisk.buildShim(scratch.path()) : null;
-        List<Address> ports = Ports.free(2 * plan.nodes());
+        List<Address> ports = FreePorts.free(2 * plan.nodes());
         List<Address> peerAddresses = ports.subList(0, plan.nodes());
         NetworkFolder folder = new NetworkFolder(scratch.path());
         Founder founder = new Founder(plan);
@@ -79,7 +79,7 @@ final class LocalNetwork implements AutoCloseable {
             }
             boolean isSlowed = suffers(node, Fault.Slow.class);
             endpoints.add(new NodeAccess(
-                    isSlowed ? proxy.open(Conditions.CLIENTS, node, api.resolve()) : api.resolve(),
+                    isSlowed ? proxy.open(NetworkState.CLIENTS, node, api.resolve()) : api.resolve(),
                     Optional.of(api),
                     proxy.linkOf(node)));
         }

@@ -43,7 +43,7 @@ final class NodeOptions {
         return javaOptions;
     }
 
-    int heapMegabytes(Plan plan, int nodesOnThisMachine) {
+    int heapMegabytes(BenchPlan plan, int nodesOnThisMachine) {
         if (heapMegabytes > 0) {
             return heapMegabytes;
         }

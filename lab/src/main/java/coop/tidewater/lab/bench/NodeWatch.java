@@ -3,8 +3,8 @@ package coop.tidewater.lab.bench;
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.load.RunClock;
+import coop.tidewater.lab.report.NodeUsage;
 import coop.tidewater.lab.report.ShareRecord;
-import coop.tidewater.lab.report.Usage;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.node.config.Address;
@@ -17,14 +17,14 @@ import java.util.stream.Stream;
 
 /** Watches a share's nodes by their metrics, from the start to the last check: what they use, how they come back, and P7. */
 final class NodeWatch implements AutoCloseable {
-    private final Plan plan;
+    private final BenchPlan plan;
     private final NodeCheck check;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final Map<Integer, Meter> meters = new TreeMap<>();
-    private final Map<Integer, Usage> usages = new TreeMap<>();
+    private final Map<Integer, NodeMeter> meters = new TreeMap<>();
+    private final Map<Integer, NodeUsage> usages = new TreeMap<>();
 
-    NodeWatch(Plan plan, NodeCheck check) {
+    NodeWatch(BenchPlan plan, NodeCheck check) {
         this.plan = plan;
         this.check = check;
     }
@@ -34,7 +34,7 @@ final class NodeWatch implements AutoCloseable {
                 .filter(fault -> !fault.lies())
                 .map(Fault::endSeconds)
                 .toList();
-        meters.put(node, new Meter(http, api, clock, faultEnds));
+        meters.put(node, new NodeMeter(http, api, clock, faultEnds));
     }
 
     void sampleNow(int node) {
@@ -42,7 +42,7 @@ final class NodeWatch implements AutoCloseable {
     }
 
     void finish() throws InterruptedException {
-        meters.values().forEach(Meter::stop);
+        meters.values().forEach(NodeMeter::stop);
         for (var meter : meters.entrySet()) {
             usages.put(meter.getKey(), meter.getValue().usage());
             if (!plan.workload().abusers().isEmpty() && plan.faults().isHonest(meter.getKey())) {
@@ -51,7 +51,7 @@ final class NodeWatch implements AutoCloseable {
         }
     }
 
-    List<Usage.Cost> costs(double endSeconds) {
+    List<NodeUsage.Cost> costs(double endSeconds) {
         return usages.values().stream()
                 .map(usage -> usage.cost(plan.workload(), endSeconds))
                 .toList();
@@ -63,7 +63,7 @@ final class NodeWatch implements AutoCloseable {
         if (comeback.servedSeconds().isEmpty()) {
             check.neverServedAgain(comeback.node(), fault.name());
         }
-        Usage usage = usageOf(comeback.node());
+        NodeUsage usage = usageOf(comeback.node());
         return new ShareRecord.Recovery(
                 comeback.fault(),
                 served - fault.endSeconds(),
@@ -73,14 +73,14 @@ final class NodeWatch implements AutoCloseable {
 
     @Override
     public void close() {
-        meters.values().forEach(Meter::stop);
+        meters.values().forEach(NodeMeter::stop);
         http.shutdownNow();
     }
 
     /** This sees an exit on another machine too, where something may have started the node again. */
     private void checkSurvival(int node, boolean answeredLast) {
         double abuseSeconds = plan.workload().abuseSeconds();
-        Usage usage = usageOf(node);
+        NodeUsage usage = usageOf(node);
         // A node that is told to leave halts, as it should.
         if (usage.wasHaltedAfter(abuseSeconds)
                 && faultsOf(node).noneMatch(fault -> fault.effect() instanceof Fault.Leave)) {
@@ -101,7 +101,7 @@ final class NodeWatch implements AutoCloseable {
                 .map(FaultPlan.Strike::fault);
     }
 
-    private Usage usageOf(int node) {
+    private NodeUsage usageOf(int node) {
         return Objects.requireNonNull(usages.get(node));
     }
 }

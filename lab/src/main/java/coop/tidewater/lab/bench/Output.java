@@ -3,9 +3,9 @@ package coop.tidewater.lab.bench;
 import coop.tidewater.lab.load.Driver;
 import coop.tidewater.lab.report.Report;
 import coop.tidewater.lab.report.ReportJson;
+import coop.tidewater.lab.report.ReportText;
 import coop.tidewater.lab.report.Reporter;
 import coop.tidewater.lab.report.ShareRecord;
-import coop.tidewater.lab.report.Summary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class Output {
     }
 
     /** Returns the exit code. */
-    int report(Plan plan, Map<String, Object> runnerOptions, List<ShareRecord> records) throws IOException {
+    int report(BenchPlan plan, Map<String, Object> runnerOptions, List<ShareRecord> records) throws IOException {
         Map<String, Object> options = new LinkedHashMap<>();
         options.put("rate_factor", plan.scaling().rateFactor());
         options.put("member_factor", plan.scaling().memberFactor());
@@ -60,7 +60,7 @@ final class Output {
         if (json != null) {
             Files.writeString(json, ReportJson.write(report));
         }
-        Summary.of(report).forEach(command.commandLine().getOut()::println);
+        ReportText.of(report).forEach(command.commandLine().getOut()::println);
         command.commandLine().getOut().flush();
         return report.keptEveryPromise() ? 0 : 1;
     }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The steps that one node has to act out itself: its lies, and its false clocks. */
 record Part(List<Timeline.Step> steps) {
-    static Part of(Plan plan, int node) {
+    static Part of(BenchPlan plan, int node) {
         return new Part(Timeline.of(plan).steps().stream()
                 .filter(step -> step.strike().nodes().contains(node))
                 .filter(step ->

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The arguments that make a {@link Plan}. */
+/** The arguments that make a {@link BenchPlan}. */
 final class PlanOptions {
     @Parameters(index = "0", paramLabel = "WORKLOAD.json", description = "The workload.")
     private Path workload;
@@ -33,7 +33,7 @@ final class PlanOptions {
     @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")
     private @Nullable Double stateGigabytes;
 
-    Plan plan() {
+    BenchPlan plan() {
         if (nodes < 1 || nodes > Roster.MAX_SEATS) {
             throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
         }
@@ -45,6 +45,6 @@ final class PlanOptions {
         if (unscaled.hasBulkPayments()) {
             throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
         }
-        return Plan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
+        return BenchPlan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
     }
 }

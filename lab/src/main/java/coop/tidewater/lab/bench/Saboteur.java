@@ -25,7 +25,7 @@ final class Saboteur implements AutoCloseable {
     private final Consumer<String> progress;
     private final Map<Victim, Backup> backups = new HashMap<>();
 
-    Saboteur(Plan plan, Genesis genesis, LocalNetwork network, Consumer<String> progress) {
+    Saboteur(BenchPlan plan, Genesis genesis, LocalNetwork network, Consumer<String> progress) {
         this.network = network;
         this.progress = progress;
         departures = new Departures(plan, genesis, network, progress);

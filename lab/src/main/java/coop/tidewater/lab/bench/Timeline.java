@@ -1,8 +1,8 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.check.Outage;
-import coop.tidewater.lab.wan.Conditions;
-import coop.tidewater.lab.wan.Conditions.Slowdown;
+import coop.tidewater.lab.wan.NetworkState;
+import coop.tidewater.lab.wan.NetworkState.Slowdown;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan.Strike;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ record Timeline(int nodes, List<Step> steps) {
 
     /** @param inForce the faults that hold once this step is taken */
     record Step(double seconds, Strike strike, Moment moment, List<Strike> inForce) {
-        Conditions conditions(boolean wide) {
+        NetworkState conditions(boolean wide) {
             Map<Integer, Slowdown> slowed = new HashMap<>();
             List<Set<Integer>> partitions = new ArrayList<>();
             for (Strike held : inForce) {
@@ -39,7 +39,7 @@ record Timeline(int nodes, List<Step> steps) {
                     partitions.add(Set.copyOf(held.nodes()));
                 }
             }
-            return new Conditions(wide, Map.copyOf(slowed), List.copyOf(partitions));
+            return new NetworkState(wide, Map.copyOf(slowed), List.copyOf(partitions));
         }
 
         /** @param unseated nodes that are not in the roster */
@@ -77,7 +77,7 @@ record Timeline(int nodes, List<Step> steps) {
         }
     }
 
-    static Timeline of(Plan plan) {
+    static Timeline of(BenchPlan plan) {
         List<Edge> edges = plan.faults().strikes().stream()
                 .filter(strike -> !strike.nodes().isEmpty())
                 .flatMap(strike -> Stream.of(

@@ -4,11 +4,11 @@ import java.util.OptionalInt;
 
 /** Finds an action's entry by its id: open addressing, in at most 16 bytes an action. */
 final class EntryIndex {
-    private final History history;
+    private final ClientHistory history;
     /** An entry plus one, or 0 where there is none. Never more than half full. */
     private final int[] slots;
 
-    EntryIndex(History history) {
+    EntryIndex(ClientHistory history) {
         this.history = history;
         slots = new int[Math.multiplyExact(Integer.highestOneBit(history.size() | 1), 4)];
         for (int entry = 0; entry < history.size(); entry++) {

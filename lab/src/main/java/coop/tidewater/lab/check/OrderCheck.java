@@ -1,19 +1,19 @@
 package coop.tidewater.lab.check;
 
-import coop.tidewater.lab.check.History.Nature;
+import coop.tidewater.lab.check.ClientHistory.Nature;
 import coop.tidewater.protocol.crypto.Hash;
 import java.util.BitSet;
 import java.util.List;
 
-/** Holds a finished {@link History} against the final order, which streams through it block by block. */
+/** Holds a finished {@link ClientHistory} against the final order, which streams through it block by block. */
 public final class OrderCheck {
-    private final History history;
+    private final ClientHistory history;
     private final Findings findings;
     private final EntryIndex index;
     private final BitSet ordered = new BitSet();
     private final BitSet succeeded = new BitSet();
 
-    public OrderCheck(History history, Findings findings) {
+    public OrderCheck(ClientHistory history, Findings findings) {
         this.history = history;
         this.findings = findings;
         this.index = new EntryIndex(history);
@@ -93,7 +93,7 @@ public final class OrderCheck {
         }
     }
 
-    private void checkRace(History.Race race) {
+    private void checkRace(ClientHistory.Race race) {
         boolean eitherOrdered = ordered.get(race.first()) || ordered.get(race.second());
         if (eitherOrdered && succeeded.get(race.first()) == succeeded.get(race.second())) {
             String result = succeeded.get(race.first()) ? "both succeeded" : "neither succeeded";

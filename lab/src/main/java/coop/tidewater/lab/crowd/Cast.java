@@ -1,6 +1,6 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
@@ -134,11 +134,11 @@ public final class Cast {
     }
 
     /** What the rules must make of an honest person's action. */
-    History.Nature natureOf(Operation operation) {
+    ClientHistory.Nature natureOf(Operation operation) {
         boolean mayBeRejected = operation instanceof Operation.Join
                 || operation instanceof Operation.Erase
                 || (operation instanceof Operation.Transfer && peoplesCredits < Population.STARTING_CREDITS);
-        return mayBeRejected ? History.Nature.MAY_BE_REJECTED : History.Nature.MUST_SUCCEED;
+        return mayBeRejected ? ClientHistory.Nature.MAY_BE_REJECTED : ClientHistory.Nature.MUST_SUCCEED;
     }
 
     Draws draws(int phase) {

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
-import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.workload.Traffic;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.action.Action;
@@ -21,7 +21,7 @@ public final class Clients {
     private final long[] probesSigned;
 
     /** The pay runs are scheduled at once. */
-    public Clients(Stage stage, Timers timers, Nodes nodes, History history) {
+    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history) {
         this.stage = stage;
         this.timers = timers;
         tally = Tally.empty(stage.workload());
@@ -60,11 +60,11 @@ public final class Clients {
      * @param onEnd is given its position, or 0 if it was given up
      */
     public void send(Action action, int firstNode, LongConsumer onEnd) {
-        Recorder.Sent sent = recorder.enter(action, History.Nature.MAY_BE_REJECTED);
+        Recorder.Sent sent = recorder.enter(action, ClientHistory.Nature.MAY_BE_REJECTED);
         Traffic.Retry retry = stage.workload().phases().getLast().traffic().retry();
         errands.start(action.signer(), Failover.Kind.ACTION, timers.seconds(), retry, firstNode, new Errand.Task() {
             @Override
-            public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+            public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                 recorder.submit(sent, isRepeat, node, listener);
             }
 

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
-import coop.tidewater.lab.check.History.Nature;
+import coop.tidewater.lab.check.ClientHistory.Nature;
 import coop.tidewater.lab.crowd.Cue.Due;
 import coop.tidewater.lab.crowd.Recorder.Sent;
 import coop.tidewater.lab.workload.Shuffles;
@@ -74,7 +74,7 @@ final class Crowd {
                 cue.node(),
                 new Errand.Task() {
                     @Override
-                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                    public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                         recorder.submit(sent, isRepeat, node, listener);
                     }
 
@@ -152,7 +152,7 @@ final class Crowd {
                 cue.node(),
                 new Errand.Task() {
                     @Override
-                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                    public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                         recorder.read(cue.signer(), cue.query(), minPosition, node, listener);
                     }
 
@@ -178,7 +178,7 @@ final class Crowd {
                 firstNode,
                 new Errand.Task() {
                     @Override
-                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                    public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                         recorder.submit(sent, isRepeat, node, listener);
                     }
 

@@ -6,12 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is sent again, as its {@link Pursuit} says, until it is answered or given up. */
-final class Errand implements Nodes.Listener {
+final class Errand implements NodeApi.Listener {
     static final String TIMED_OUT = "given_up_timed_out";
 
     /** One request's part: how to send it, and what to do with what comes of it. */
     interface Task {
-        void send(int node, boolean isRepeat, Nodes.Listener listener);
+        void send(int node, boolean isRepeat, NodeApi.Listener listener);
 
         /** Only the first answer, and only if it came in time. */
         default void answered(Reply.Answered answer, int node, double seconds) {}

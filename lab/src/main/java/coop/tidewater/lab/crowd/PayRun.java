@@ -79,7 +79,7 @@ final class PayRun {
         errands.start(
                 treasury, Failover.Kind.ACTION, sentSeconds, retry, stage.cast().homeOf(treasury), new Errand.Task() {
                     @Override
-                    public void send(int node, boolean isRepeat, Nodes.Listener listener) {
+                    public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                         recorder.submit(sent, isRepeat, node, listener);
                     }
 

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.lab.check.History.Nature;
+import coop.tidewater.lab.check.ClientHistory.Nature;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;

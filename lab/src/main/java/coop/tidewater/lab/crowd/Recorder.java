@@ -1,6 +1,6 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Placement;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -11,25 +11,25 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Every request goes through here, and so into the {@link History}, with whatever comes back. */
+/** Every request goes through here, and so into the {@link ClientHistory}, with whatever comes back. */
 final class Recorder {
     private static final int RECENT_BLOCKS = 1024;
 
     /** An action that is in the history. */
-    record Sent(Action action, int entry, History.Nature nature) {}
+    record Sent(Action action, int entry, ClientHistory.Nature nature) {}
 
     private final Stage stage;
     private final Timers timers;
-    private final Nodes nodes;
+    private final NodeApi nodes;
     private final Tally tally;
-    private final History history;
+    private final ClientHistory history;
     private final long[] positionSeenBy;
     private final BitSet refusedForQuota = new BitSet();
     private final BlockHeader[] recentBlocks = new BlockHeader[RECENT_BLOCKS];
     private final Map<Problem.Code, String> problemNames = new EnumMap<>(Problem.Code.class);
     private long actionBytes;
 
-    Recorder(Stage stage, Timers timers, Nodes nodes, Tally tally, History history) {
+    Recorder(Stage stage, Timers timers, NodeApi nodes, Tally tally, ClientHistory history) {
         this.stage = stage;
         this.timers = timers;
         this.nodes = nodes;
@@ -55,7 +55,7 @@ final class Recorder {
     }
 
     /** Call it just before the action is first submitted. */
-    Sent enter(Action action, History.Nature nature) {
+    Sent enter(Action action, ClientHistory.Nature nature) {
         actionBytes += action.bytes().length;
         return new Sent(action, history.sent(action.id(), nature, timers.seconds()), nature);
     }
@@ -69,7 +69,7 @@ final class Recorder {
         submit(sent, false, node, (_, _, _) -> {});
     }
 
-    void submit(Sent sent, boolean isRepeat, int node, Nodes.Listener listener) {
+    void submit(Sent sent, boolean isRepeat, int node, NodeApi.Listener listener) {
         nodes.submit(sent.action(), isRepeat, node, (reply, _, seconds) -> {
             switch (reply) {
                 case Reply.Receipted(long position, Outcome outcome, BlockHeader block) -> {
@@ -92,7 +92,7 @@ final class Recorder {
         });
     }
 
-    void read(long reader, Query<?> query, long minPosition, int node, Nodes.Listener listener) {
+    void read(long reader, Query<?> query, long minPosition, int node, NodeApi.Listener listener) {
         nodes.read(reader, query, minPosition, node, (reply, _, seconds) -> {
             if (reply instanceof Reply.Value(BlockHeader block, boolean isAbsent)) {
                 history.read(node, minPosition, block.position());
@@ -125,7 +125,7 @@ final class Recorder {
     }
 
     private void noteQuota(Sent sent) {
-        boolean isHonest = sent.nature() != History.Nature.RACER && sent.nature() != History.Nature.FORGED;
+        boolean isHonest = sent.nature() != ClientHistory.Nature.RACER && sent.nature() != ClientHistory.Nature.FORGED;
         if (isHonest && !refusedForQuota.get(sent.entry())) {
             refusedForQuota.set(sent.entry());
             tally.count(Tally.REFUSED_FOR_QUOTA);

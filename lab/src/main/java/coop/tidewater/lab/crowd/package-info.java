@@ -1,6 +1,6 @@
 /**
  * What a workload's clients do, with no sockets, threads or clocks: the benchmark and the simulator both run this, each with its
- * own {@link Timers}, {@link Nodes} and {@link ActionSigner}. Start at {@link Clients}.
+ * own {@link Timers}, {@link NodeApi} and {@link ActionSigner}. Start at {@link Clients}.
  *
  * <pre>
  * What is played    Stage, Cast, Share, Variation, ClientKind

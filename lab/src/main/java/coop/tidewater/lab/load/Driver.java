@@ -1,6 +1,6 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Probe;
@@ -37,14 +37,14 @@ public final class Driver implements AutoCloseable {
     }
 
     private final Stage stage;
-    private final History history;
+    private final ClientHistory history;
     private final Connections connections;
     private final ExecutorService signers = Executors.newFixedThreadPool(
             Math.min(MAX_SIGNERS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("signer-", 0).daemon().factory());
     private final Prompter prompter;
 
-    public Driver(Stage stage, Connections connections, History history) {
+    public Driver(Stage stage, Connections connections, ClientHistory history) {
         this.stage = stage;
         this.history = history;
         this.connections = connections;

@@ -3,7 +3,7 @@ package coop.tidewater.lab.load;
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.StaleAnswerException;
-import coop.tidewater.lab.crowd.Nodes;
+import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.proof.Query;
@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Real nodes, through the client library, which verifies every answer on its own threads before the loop hears of it. */
-record SocketNodes(Connections connections, Loop loop) implements Nodes {
+record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     @Override
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
         tell(

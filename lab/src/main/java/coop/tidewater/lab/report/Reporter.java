@@ -67,17 +67,17 @@ public final class Reporter {
                                 .flatMap(record -> record.payouts().stream())
                                 .toList()),
                 records.stream().mapToLong(ShareRecord::connectionsOpened).sum(),
-                cost(Usage.Cost::cores),
+                cost(NodeUsage.Cost::cores),
                 records.stream()
                         .flatMap(record -> record.costs().stream())
-                        .max(Comparator.comparingDouble(Usage.Cost::cores))
-                        .map(Usage.Cost::coresByThread)
+                        .max(Comparator.comparingDouble(NodeUsage.Cost::cores))
+                        .map(NodeUsage.Cost::coresByThread)
                         .orElse(Map.of()),
-                cost(Usage.Cost::pausedShare),
-                cost(Usage.Cost::residentMegabytes),
-                cost(Usage.Cost::megabitsOut),
-                cost(Usage.Cost::megabitsIn),
-                cost(Usage.Cost::megabitsToClients),
+                cost(NodeUsage.Cost::pausedShare),
+                cost(NodeUsage.Cost::residentMegabytes),
+                cost(NodeUsage.Cost::megabitsOut),
+                cost(NodeUsage.Cost::megabitsIn),
+                cost(NodeUsage.Cost::megabitsToClients),
                 IntStream.range(0, workload.faults().size())
                         .mapToObj(this::fault)
                         .toList(),
@@ -132,7 +132,7 @@ public final class Reporter {
         return new Report.Abuse(abuser.name(), abuser.targets(population), achieved);
     }
 
-    private Spread cost(ToDoubleFunction<Usage.Cost> measure) {
+    private Spread cost(ToDoubleFunction<NodeUsage.Cost> measure) {
         return Spread.of(
                 records.stream().flatMap(record -> record.costs().stream()).mapToDouble(measure));
     }

@@ -24,7 +24,7 @@ public record ShareRecord(
         Tally tally,
         List<Payout> payouts,
         List<Recovery> recoveries,
-        List<Usage.Cost> costs,
+        List<NodeUsage.Cost> costs,
         List<Map<String, Long>> abuses,
         long connectionsOpened,
         Order order,

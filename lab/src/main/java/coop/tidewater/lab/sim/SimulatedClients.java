@@ -1,11 +1,11 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.check.History;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Arrivals;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Cue;
-import coop.tidewater.lab.crowd.Nodes;
+import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One share of the benchmark's own {@link Clients}, on an agenda, with the trips to the nodes' desks and back. */
-final class SimulatedClients implements Timers, Nodes {
+final class SimulatedClients implements Timers, NodeApi {
     private static final Reply TAKEN = new Reply.Taken();
     private static final Reply REFUSED = new Reply.Failed(new Problem(Problem.Code.OVERLOADED, ""));
     private static final Reply NOT_READY = new Reply.Failed(new Problem(Problem.Code.NOT_READY, ""));
@@ -46,7 +46,7 @@ final class SimulatedClients implements Timers, Nodes {
     private final World world;
     private final Plan plan;
     private final Agenda agenda;
-    private final History history;
+    private final ClientHistory history;
     private final Clients clients;
     private final Queue<Supplier<Cue>> drawn = new ArrayDeque<>();
     private final Arrivals arrivals;
@@ -62,7 +62,7 @@ final class SimulatedClients implements Timers, Nodes {
         var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
         var stage = new Stage(
                 world.cast(), new PlannedHealth(plan), share, network, new CheapSigner(plan, network), variation);
-        history = new History(world.referee().findings());
+        history = new ClientHistory(world.referee().findings());
         clients = new Clients(stage, this, this, history);
         arrivals = new Arrivals(stage, 0, drawn::add);
         awaitCue();
@@ -72,7 +72,7 @@ final class SimulatedClients implements Timers, Nodes {
         return clients;
     }
 
-    History history() {
+    ClientHistory history() {
         return history;
     }
 

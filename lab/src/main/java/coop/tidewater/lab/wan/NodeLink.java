@@ -7,12 +7,12 @@ import java.util.function.Supplier;
  * behind the others', and waits until they have crossed. Times are those of {@link System#nanoTime}.
  */
 public final class NodeLink {
-    public static final NodeLink UNCAPPED = new NodeLink(new Door.End(0), () -> Conditions.calm(false));
+    public static final NodeLink UNCAPPED = new NodeLink(new Door.End(0), () -> NetworkState.calm(false));
 
     private final Door.End end;
-    private final Supplier<Conditions> conditions;
+    private final Supplier<NetworkState> conditions;
 
-    NodeLink(Door.End end, Supplier<Conditions> conditions) {
+    NodeLink(Door.End end, Supplier<NetworkState> conditions) {
         this.end = end;
         this.conditions = conditions;
     }

@@ -26,9 +26,9 @@ public final class Proxy implements AutoCloseable {
     private final List<Door> doors = new ArrayList<>();
     private final Map<Integer, Door.End> ends = new HashMap<>();
     private final Histogram tickMicros = new ConcurrentHistogram(2);
-    private volatile Conditions conditions;
+    private volatile NetworkState conditions;
 
-    public Proxy(int nodes, Conditions initial, SplittableRandom random) throws IOException {
+    public Proxy(int nodes, NetworkState initial, SplittableRandom random) throws IOException {
         conditions = initial;
         for (int index = 0; index < Math.ceilDiv(nodes, NODES_PER_PUMP); index++) {
             pumps.add(new Pump(() -> conditions, random.split(), tickMicros));
@@ -36,13 +36,13 @@ public final class Proxy implements AutoCloseable {
         }
     }
 
-    /** An address at which {@code from}, a node or {@link Conditions#CLIENTS}, reaches {@code to}'s {@code target}. */
+    /** An address at which {@code from}, a node or {@link NetworkState#CLIENTS}, reaches {@code to}'s {@code target}. */
     public InetSocketAddress open(int from, int to, InetSocketAddress target) throws IOException {
         ServerSocketChannel listener = ServerSocketChannel.open();
         Door door = new Door(
                 listener, ends.computeIfAbsent(from, Door.End::new), ends.computeIfAbsent(to, Door.End::new), target);
         doors.add(door);
-        listener.setOption(StandardSocketOptions.SO_RCVBUF, Connection.RECEIVE_BUFFER_BYTES)
+        listener.setOption(StandardSocketOptions.SO_RCVBUF, ProxiedConnection.RECEIVE_BUFFER_BYTES)
                 .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .configureBlocking(false);
         pumps.get(doors.size() % pumps.size()).serve(door);
@@ -53,7 +53,7 @@ public final class Proxy implements AutoCloseable {
         return new NodeLink(ends.computeIfAbsent(node, Door.End::new), () -> conditions);
     }
 
-    public void impose(Conditions newConditions) {
+    public void impose(NetworkState newConditions) {
         conditions = newConditions;
     }
 

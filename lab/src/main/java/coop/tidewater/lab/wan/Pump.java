@@ -25,14 +25,14 @@ final class Pump implements Runnable {
 
     private final Selector selector = Selector.open();
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(MAX_PIECE_BYTES);
-    private final List<Connection> connections = new ArrayList<>();
-    private final Supplier<Conditions> newestConditions;
+    private final List<ProxiedConnection> connections = new ArrayList<>();
+    private final Supplier<NetworkState> newestConditions;
     private final RandomGenerator random;
     private final Histogram tickMicros;
-    private Conditions conditions;
+    private NetworkState conditions;
     private volatile boolean isStopping;
 
-    Pump(Supplier<Conditions> newestConditions, RandomGenerator random, Histogram tickMicros) throws IOException {
+    Pump(Supplier<NetworkState> newestConditions, RandomGenerator random, Histogram tickMicros) throws IOException {
         this.newestConditions = newestConditions;
         this.conditions = newestConditions.get();
         this.random = random;
@@ -60,12 +60,12 @@ final class Pump implements Runnable {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         } finally {
-            connections.forEach(Connection::close);
+            connections.forEach(ProxiedConnection::close);
         }
     }
 
     private void tick(long nowNanos) throws IOException {
-        Conditions newest = newestConditions.get();
+        NetworkState newest = newestConditions.get();
         if (!newest.equals(conditions)) {
             conditions = newest;
             connections.forEach(connection -> connection.follow(newest));
@@ -84,7 +84,7 @@ final class Pump implements Runnable {
         try {
             SocketChannel caller = door.listener().accept();
             if (caller != null) {
-                connections.add(new Connection(door, caller, conditions));
+                connections.add(new ProxiedConnection(door, caller, conditions));
             }
         } catch (IOException failure) {
             LOG.log(System.Logger.Level.WARNING, "the proxy could not take a connection: " + failure);

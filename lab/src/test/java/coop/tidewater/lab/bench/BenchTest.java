@@ -80,7 +80,7 @@ class BenchTest {
     @Test
     void onlyFaultsThatLeaveNoSupermajorityAreOutages() {
         Scaling small = new Scaling(1, 0.001, 1, OptionalDouble.empty());
-        Plan split = Plan.of(Workload.read(Path.of("../workloads/split.json")), small, 7);
+        BenchPlan split = BenchPlan.of(Workload.read(Path.of("../workloads/split.json")), small, 7);
         assertThat(Timeline.of(split).outages(1, 2)).containsExactly(new Outage(91, 128), new Outage(171, 173));
     }
 }

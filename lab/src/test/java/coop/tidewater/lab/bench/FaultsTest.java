@@ -49,7 +49,7 @@ class FaultsTest {
     @Test
     void anOldDiskIsCopiedHalfwayToItsFault() {
         Scaling small = new Scaling(1, 0.001, 1, OptionalDouble.empty());
-        Timeline disks = Timeline.of(Plan.of(Workload.read(Path.of("../workloads/disks.json")), small, 7));
+        Timeline disks = Timeline.of(BenchPlan.of(Workload.read(Path.of("../workloads/disks.json")), small, 7));
 
         assertThat(disks.steps().stream().map(step -> step.seconds() + " " + step.moment()))
                 .containsExactly("20.0 BACKUP", "40.0 BEGIN", "50.0 END", "150.0 BEGIN", "160.0 END");

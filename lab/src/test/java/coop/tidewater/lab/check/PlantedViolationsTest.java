@@ -2,7 +2,7 @@ package coop.tidewater.lab.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.lab.check.History.Nature;
+import coop.tidewater.lab.check.ClientHistory.Nature;
 import coop.tidewater.protocol.crypto.Hash;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -13,7 +13,7 @@ class PlantedViolationsTest {
     private static final Outage OUTAGE = new Outage(10, 20);
 
     private final Findings findings = new Findings();
-    private final History history = new History(findings);
+    private final ClientHistory history = new ClientHistory(findings);
 
     @Test
     void anHonestRunBreaksNothing() {

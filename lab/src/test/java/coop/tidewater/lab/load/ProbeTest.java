@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
-import coop.tidewater.lab.check.History;
 import coop.tidewater.lab.crowd.ActionSigner;
 import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.crowd.ClientKind;
@@ -79,7 +79,7 @@ class ProbeTest {
                     ActionSigner.of(CAST, network),
                     Variation.of(ClientKind.FIXED));
             var loop = new Loop(RunClock.startingAt(Instant.now()), Runnable::run);
-            var history = new History(findings);
+            var history = new ClientHistory(findings);
             var clients = new Clients(stage, loop, new SocketNodes(connections, loop), history);
 
             // The probes of one node after two faults share an account, so they must not share numbers.

@@ -35,7 +35,7 @@ final class ProxyBenchmark {
 
     static void main() throws IOException {
         Histogram excessMicros = new ConcurrentHistogram(3);
-        try (Proxy proxy = new Proxy(NODES, Conditions.calm(true), new SplittableRandom(1))) {
+        try (Proxy proxy = new Proxy(NODES, NetworkState.calm(true), new SplittableRandom(1))) {
             List<End> ends = connect(proxy);
             long began = System.nanoTime();
             try (var threads = Executors.newFixedThreadPool(THREADS)) {

@@ -3,7 +3,7 @@ package coop.tidewater.lab.wan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coop.tidewater.lab.wan.Conditions.Slowdown;
+import coop.tidewater.lab.wan.NetworkState.Slowdown;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 /** Times are only ever bounded from below here: a slow machine can make bytes later, never earlier. */
 @Timeout(60)
 class ProxyTest {
-    private final Proxy proxy = new Proxy(8, Conditions.calm(true), new SplittableRandom(1));
+    private final Proxy proxy = new Proxy(8, NetworkState.calm(true), new SplittableRandom(1));
     private final ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
 
     ProxyTest() throws IOException {}
@@ -48,7 +48,7 @@ class ProxyTest {
 
     @Test
     void aSlowLossyLinkDeliversEveryByteInOrderNoFasterThanItsCap() throws Exception {
-        proxy.impose(new Conditions(false, Map.of(0, new Slowdown(5, 0.02, 16)), List.of()));
+        proxy.impose(new NetworkState(false, Map.of(0, new Slowdown(5, 0.02, 16)), List.of()));
         byte[] sent = new byte[1_000_000];
         new SplittableRandom(2).nextBytes(sent);
         try (Socket caller = call(0, 1);
@@ -69,12 +69,12 @@ class ProxyTest {
 
     @Test
     void aPartitionPassesNothingUntilItHeals() throws IOException {
-        proxy.impose(new Conditions(false, Map.of(), List.of(Set.of(0))));
+        proxy.impose(new NetworkState(false, Map.of(), List.of(Set.of(0))));
         try (Socket caller = call(0, 1)) {
             caller.getOutputStream().write(7);
             server.setSoTimeout(200);
             assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
-            proxy.impose(Conditions.calm(false));
+            proxy.impose(NetworkState.calm(false));
             server.setSoTimeout(0);
             try (Socket callee = server.accept()) {
                 assertThat(callee.getInputStream().read()).isEqualTo(7);
@@ -84,8 +84,8 @@ class ProxyTest {
 
     @Test
     void clientsReachBothSidesOfAPartition() {
-        Conditions split = new Conditions(true, Map.of(), List.of(Set.of(0, 1, 2)));
-        assertThat(split.isCut(Conditions.CLIENTS, 0)).isFalse();
+        NetworkState split = new NetworkState(true, Map.of(), List.of(Set.of(0, 1, 2)));
+        assertThat(split.isCut(NetworkState.CLIENTS, 0)).isFalse();
         assertThat(split.largestConnected(7, Set.of())).isEqualTo(4);
         assertThat(split.largestConnected(7, Set.of(5, 6))).isEqualTo(3);
     }

@@ -11,13 +11,13 @@ import java.util.stream.Collectors;
 
 /** A {@link Report} for people. Its last line has the waits and the verdict. */
 @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for two private methods.
-public final class Summary {
+public final class ReportText {
     private final List<String> lines = new ArrayList<>();
 
-    private Summary() {}
+    private ReportText() {}
 
     public static List<String> of(Report report) {
-        Summary summary = new Summary();
+        ReportText summary = new ReportText();
         summary.line("%s on %d nodes, at commit %s", report.workload(), report.nodes(), report.commit());
         summary.row("options", "%s", report.options());
         summary.addLoad(report);

@@ -9,10 +9,10 @@ import coop.tidewater.protocol.crypto.Hash;
 import java.nio.charset.StandardCharsets;
 
 /** All that follows from a workload, its scaling and the number of nodes. Every machine of a run works out the same. */
-record Plan(Scaling scaling, Cast cast, FaultPlan faults) {
-    static Plan of(Workload unscaled, Scaling scaling, int nodes) {
+record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults) {
+    static BenchPlan of(Workload unscaled, Scaling scaling, int nodes) {
         Population population = new Population(scaling.apply(unscaled), nodes);
-        return new Plan(scaling, new Cast(population), FaultPlan.of(population));
+        return new BenchPlan(scaling, new Cast(population), FaultPlan.of(population));
     }
 
     Workload workload() {

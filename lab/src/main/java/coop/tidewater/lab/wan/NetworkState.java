@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param partitions sets of nodes, each cut off from all other nodes
  */
-public record Conditions(boolean wide, Map<Integer, Slowdown> slowed, List<Set<Integer>> partitions) {
+public record NetworkState(boolean wide, Map<Integer, Slowdown> slowed, List<Set<Integer>> partitions) {
     public static final int CLIENTS = -1;
     private static final double NANOS_PER_MILLI = 1e6;
     private static final Slowdown NOT_SLOWED = new Slowdown(0, 0, Double.POSITIVE_INFINITY);
@@ -20,8 +20,8 @@ public record Conditions(boolean wide, Map<Integer, Slowdown> slowed, List<Set<I
     /** More delay and loss on what a node sends, and a cap on its link each way. */
     public record Slowdown(double delayMillis, double loss, double megabitsPerSecond) {}
 
-    public static Conditions calm(boolean wide) {
-        return new Conditions(wide, Map.of(), List.of());
+    public static NetworkState calm(boolean wide) {
+        return new NetworkState(wide, Map.of(), List.of());
     }
 
     public boolean isCut(int from, int to) {

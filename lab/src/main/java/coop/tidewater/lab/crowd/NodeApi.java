@@ -4,7 +4,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.proof.Query;
 
 /** The network as its clients reach it. Replies come on the {@link Timers}' thread, and never from within the call. */
-public interface Nodes {
+public interface NodeApi {
     @FunctionalInterface
     interface Listener {
         /** @param seconds when the reply had arrived and been verified */

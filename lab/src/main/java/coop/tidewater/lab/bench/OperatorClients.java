@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The co-ops' operators, who agree to every change. They are clients like any other. One thread drives them. */
-final class Operators implements AutoCloseable {
+final class OperatorClients implements AutoCloseable {
     /** A change may be due while the network stands still. */
     private static final Patience PATIENCE = new Patience(Duration.ofSeconds(1), Member.LIFETIME);
 
@@ -29,7 +29,7 @@ final class Operators implements AutoCloseable {
     private final Map<Integer, Member> bySeat = new HashMap<>();
     private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
 
-    Operators(Founder founder, Genesis genesis, List<InetSocketAddress> nodes) {
+    OperatorClients(Founder founder, Genesis genesis, List<InetSocketAddress> nodes) {
         this.founder = founder;
         client = new LedgerClient(genesis.hash(), nodes, PATIENCE);
     }

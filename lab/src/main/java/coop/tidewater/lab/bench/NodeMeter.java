@@ -3,7 +3,7 @@ package coop.tidewater.lab.bench;
 import static java.util.stream.Collectors.toMap;
 
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.lab.report.Usage;
+import coop.tidewater.lab.report.NodeUsage;
 import coop.tidewater.node.config.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** Reads one node's /metrics every second, and more often while it comes back from a fault. Its totals run on through restarts. */
-final class Meter {
+final class NodeMeter {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration COMEBACK_PERIOD = Duration.ofMillis(200);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -33,16 +33,16 @@ final class Meter {
     private final HttpRequest request;
     private final RunClock clock;
     private final List<Double> faultEndSeconds;
-    private final List<Usage.Sample> samples = new ArrayList<>();
+    private final List<NodeUsage.Sample> samples = new ArrayList<>();
     private final Semaphore requested = new Semaphore(0);
     private final Thread thread;
     private volatile boolean isStopping;
-    private Usage.Totals earlierLives = Usage.Totals.NONE;
-    private Usage.Totals previous = Usage.Totals.NONE;
+    private NodeUsage.Totals earlierLives = NodeUsage.Totals.NONE;
+    private NodeUsage.Totals previous = NodeUsage.Totals.NONE;
     private int restarts;
     private boolean answeredLast;
 
-    Meter(HttpClient http, Address api, RunClock clock, List<Double> faultEndSeconds) {
+    NodeMeter(HttpClient http, Address api, RunClock clock, List<Double> faultEndSeconds) {
         this.http = http;
         this.clock = clock;
         this.faultEndSeconds = faultEndSeconds;
@@ -62,9 +62,9 @@ final class Meter {
         sampleNow();
     }
 
-    Usage usage() throws InterruptedException {
+    NodeUsage usage() throws InterruptedException {
         thread.join();
-        return new Usage(samples);
+        return new NodeUsage(samples);
     }
 
     /** Whether the node answered the last time. Ask only after {@link #usage}. */
@@ -88,7 +88,7 @@ final class Meter {
     private boolean isComingBack() {
         return faultEndSeconds.stream()
                 .anyMatch(end -> end <= clock.seconds() + PERIOD.toSeconds()
-                        && Double.isInfinite(new Usage(samples).secondsToVote(end)));
+                        && Double.isInfinite(new NodeUsage(samples).secondsToVote(end)));
     }
 
     private void sample() throws InterruptedException {
@@ -105,7 +105,7 @@ final class Meter {
     }
 
     private void add(String metrics) {
-        var totals = new Usage.Totals(
+        var totals = new NodeUsage.Totals(
                 sum(metrics, "process_cpu_seconds_total"),
                 sum(metrics, "commons_peer_sent_bytes_total"),
                 sum(metrics, "commons_peer_received_bytes_total"),
@@ -115,7 +115,7 @@ final class Meter {
             restarts++;
         }
         previous = totals;
-        samples.add(new Usage.Sample(
+        samples.add(new NodeUsage.Sample(
                 clock.seconds(),
                 totals.plus(earlierLives),
                 restarts,

@@ -7,7 +7,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 
 /** An accepted connection and the one that carries it on. While its route is cut, neither end hears anything. */
-final class Connection {
+final class ProxiedConnection {
     /** Small, so that little can queue in the kernel, out of the throttles' sight. */
     static final int RECEIVE_BUFFER_BYTES = 128 << 10;
 
@@ -18,7 +18,7 @@ final class Connection {
     private final Pipe back;
     private boolean isEstablished;
 
-    Connection(Door door, SocketChannel caller, Conditions conditions) throws IOException {
+    ProxiedConnection(Door door, SocketChannel caller, NetworkState conditions) throws IOException {
         this.door = door;
         this.caller = caller;
         this.callee = SocketChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
@@ -30,7 +30,7 @@ final class Connection {
         back = new Pipe(callee, to.uplink(), conditions.route(to.number(), from.number()), from.downlink(), caller);
     }
 
-    void follow(Conditions conditions) {
+    void follow(NetworkState conditions) {
         outward.follow(conditions.route(door.from().number(), door.to().number()));
         back.follow(conditions.route(door.to().number(), door.from().number()));
     }

@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** What one node used over a run, as samples of running totals, oldest first. */
-public record Usage(List<Sample> samples) {
+public record NodeUsage(List<Sample> samples) {
     private static final double LEAST_CORES_WORTH_TELLING = 0.005;
     private static final double BYTES_PER_MEGABYTE = 1e6;
     private static final double BYTES_PER_MEGABIT = BYTES_PER_MEGABYTE / Byte.SIZE;

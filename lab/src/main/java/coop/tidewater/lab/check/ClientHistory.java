@@ -13,7 +13,7 @@ import java.util.Optional;
  * <em>entry</em>, and by the first 64 bits of its id. What can be judged without the final order is judged as it
  * arrives; {@link OrderCheck} does the rest. One thread writes it.
  */
-public final class History {
+public final class ClientHistory {
     private static final int PAGE_ENTRIES = 1 << 16;
     private static final Nature[] NATURES = Nature.values();
 
@@ -49,7 +49,7 @@ public final class History {
     private int size;
     private long highestPosition;
 
-    public History(Findings findings) {
+    public ClientHistory(Findings findings) {
         this.findings = findings;
     }
 
