@@ -54,6 +54,8 @@ class NetworkTest {
 
         payer.stopAndCheck();
         assertNoWarnings();
+        assertThat(network.metricsOf(0))
+                .containsPattern("commons_wait_stage_seconds_count\\{stage=\"ordering\"} [1-9]");
     }
 
     @Test

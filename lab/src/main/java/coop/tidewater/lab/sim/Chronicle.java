@@ -33,7 +33,7 @@ final class Chronicle {
 
     /** Running totals, at one moment. Lists are by node. */
     record Meters(
-            long round,
+            long height,
             long eventsCreated,
             long actionBytes,
             List<Double> busyMicros,
@@ -45,7 +45,10 @@ final class Chronicle {
         static Meters of(World world) {
             List<Port> ports = world.machines().stream().map(Machine::port).toList();
             return new Meters(
-                    world.highestRound(),
+                    world.machines().stream()
+                            .mapToLong(machine -> machine.books().certified().height())
+                            .max()
+                            .orElseThrow(),
                     world.machines().stream()
                             .mapToLong(machine -> machine.counts().of(Counters.Mark.EVENTS_CREATED))
                             .sum(),

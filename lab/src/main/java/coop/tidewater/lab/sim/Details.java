@@ -75,7 +75,7 @@ record Details(World world, Chronicle chronicle, Tally tally) {
         ToDoubleFunction<Integer> bytesIn =
                 node -> after.bytesIn().get(node) - before.bytesIn().get(node);
         json.put("events_per_s", Math.round((after.eventsCreated() - before.eventsCreated()) / seconds));
-        json.put("rounds_per_s", Json.rounded((after.round() - before.round()) / seconds));
+        json.put("rounds_per_s", Json.rounded((after.height() - before.height()) / seconds));
         json.put("actions_mbit", Json.rounded(actionBytes * megabitsPerByte));
         json.set(
                 "node_mbit_out",

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workload on the target's links and machines, with faults beside its own, and limits on its figures.
@@ -64,6 +65,14 @@ record Scenario(
 
     static double peakSecondsOf(Workload workload) {
         return workload.phases().get(workload.peakPhase()).seconds();
+    }
+
+    /** Those at this size, or else at the first that the file gives. */
+    List<Check> checksAt(@Nullable Integer nodes) {
+        return checks.stream()
+                .filter(check ->
+                        check.nodes() == (nodes == null ? checks.getFirst().nodes() : nodes))
+                .toList();
     }
 
     Workload workload(double runPeakSeconds, Scaling scaling) {

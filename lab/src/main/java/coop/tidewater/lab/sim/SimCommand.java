@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SimCommand implements Callable<Integer> {
     private static final int MIN_NODES = 4;
     private static final int SCENARIO_NODES = 300;
+    private static final int MAX_NODES_SIDE_BY_SIDE = 64;
     private static final int RANDOM_SEEDS = 100;
     private static final int SEEDS_BETWEEN_NEWS = 1_000;
 
@@ -110,8 +112,17 @@ public final class SimCommand implements Callable<Integer> {
     @Mixin
     private SimOptions tuning;
 
-    private final Path root = Path.of(System.getProperty("commons.root", "."));
+    private final Path root;
     private final Summary summary = new Summary();
+
+    public SimCommand() {
+        this(Path.of(System.getProperty("commons.root", ".")));
+    }
+
+    /** @param root the folder that has scenarios/ and workloads/ */
+    SimCommand(Path root) {
+        this.root = root;
+    }
 
     @Override
     public Integer call() throws IOException {
@@ -187,39 +198,47 @@ public final class SimCommand implements Callable<Integer> {
         return workload;
     }
 
+    /** Small runs have a thread each, which wastes less than sharing them. Large ones would not fit in memory so. */
     private int checkLimits() {
-        boolean keptAll = true;
-        int checksRun = 0;
-        for (String name : scenarioName == null ? ScenarioReader.names(root) : List.of(scenarioName)) {
-            Scenario scenario = ScenarioReader.read(root, name);
-            for (Scenario.Check check : scenario.checks()) {
-                if (check.nodes()
-                        == Objects.requireNonNullElse(
-                                nodes, scenario.checks().getFirst().nodes())) {
-                    keptAll &= keepsLimits(scenario, check);
-                    checksRun++;
+        boolean isLarge = nodes != null && nodes > MAX_NODES_SIDE_BY_SIDE;
+        var verdicts = new ArrayList<BooleanSupplier>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(isLarge ? 1 : threads)) {
+            for (String name : scenarioName == null ? ScenarioReader.names(root) : List.of(scenarioName)) {
+                Scenario scenario = ScenarioReader.read(root, name);
+                for (Scenario.Check check : scenario.checksAt(nodes)) {
+                    List<CompletableFuture<ObjectNode>> reports = LongStream.range(0, check.seeds())
+                            .mapToObj(offset -> CompletableFuture.supplyAsync(
+                                    () -> measure(scenario, check, check.firstSeed() + offset, isLarge ? threads : 1),
+                                    pool))
+                            .toList();
+                    verdicts.add(() -> keepsLimits(
+                            name,
+                            check,
+                            reports.stream().map(CompletableFuture::join).toList()));
                 }
             }
+            require(!verdicts.isEmpty(), "no limits are given for that");
+            long failures =
+                    verdicts.stream().filter(verdict -> !verdict.getAsBoolean()).count();
+            return failures == 0 && summary.failedSeeds().isEmpty() ? 0 : 1;
         }
-        require(checksRun > 0, "no limits are given for that");
-        return keptAll && summary.failedSeeds().isEmpty() ? 0 : 1;
     }
 
-    private boolean keepsLimits(Scenario scenario, Scenario.Check check) {
+    private ObjectNode measure(Scenario scenario, Scenario.Check check, long seed, int runThreads) {
         var population = new Population(scenario.workload(check.peakSeconds(), check.scaling()), check.nodes());
-        var reports = new ArrayList<ObjectNode>();
-        for (long seed = check.firstSeed(); seed < check.firstSeed() + check.seeds(); seed++) {
-            Result result = run(scenario.plan(seed, population, tuning, check.discipline()), threads);
-            var alone = new Summary();
-            alone.add(result);
-            reports.add(alone.toJson().setAll(result.details()));
-        }
+        Result result = run(scenario.plan(seed, population, tuning, check.discipline()), runThreads);
+        var alone = new Summary();
+        alone.add(result);
+        return alone.toJson().setAll(result.details());
+    }
+
+    private boolean keepsLimits(String name, Scenario.Check check, List<ObjectNode> reports) {
+        String size = check.nodes() + " nodes" + (check.discipline().suspends() ? "" : " without suspension");
         boolean keptAll = true;
         for (Limit limit : check.limits()) {
             double value = limit.medianOf(reports);
             keptAll &= limit.allows(value);
-            say("%-6s %s at %d nodes: %s, is %s"
-                    .formatted(limit.allows(value) ? "ok" : "FAILED", scenario.name(), check.nodes(), limit, value));
+            say("%-6s %s at %s: %s, is %s".formatted(limit.allows(value) ? "ok" : "FAILED", name, size, limit, value));
         }
         return keptAll;
     }

@@ -10,6 +10,7 @@ import coop.tidewater.replica.host.Counters.Mark;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** The scenarios in miniature. Their figures belong to benchmarks; here only promises and repeatability count. */
 class ScenariosTest {
@@ -19,8 +20,13 @@ class ScenariosTest {
     private static final Path ROOT = Path.of("..");
 
     private static Result run(String name, int threads) {
+        return run(name, 1, threads);
+    }
+
+    /** @param seconds stand for 30 of the scenario's */
+    private static Result run(String name, int seconds, int threads) {
         Scenario scenario = ScenarioReader.read(ROOT, name);
-        return run(scenario, scenario.workload(scenario.peakSeconds() / 30, MINIATURE), threads);
+        return run(scenario, scenario.workload(scenario.peakSeconds() * seconds / 30, MINIATURE), threads);
     }
 
     private static Result run(Scenario scenario, Workload workload, int threads) {
@@ -60,6 +66,17 @@ class ScenariosTest {
         assertThat(result.counts().of(Mark.ITEMS_MERGED)).isPositive();
         assertThat(result.counts().of(Mark.ITEMS_CARRIED))
                 .isLessThan(result.waits().offered() * 11 / 10);
+    }
+
+    @Test
+    void theStagesAddUpToTheWaitButForTheClientsTrips() {
+        var details = run("peak", 30, 1).details();
+        long stagesMillis = details.at("/stages_ms/mean")
+                .valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+
+        assertThat(details.at("/phases/1/wait_ms/p50").asLong() - stagesMillis).isBetween(0L, 80L);
     }
 
     @Test

@@ -73,7 +73,7 @@ public final class StageTimer {
     }
 
     public void taken(Item action) {
-        if (++actionsTaken % ACTIONS_PER_SAMPLE == 0) {
+        if (actionsTaken++ % ACTIONS_PER_SAMPLE == 0) {
             takenMillis.put(action.tag(), clock.nowMillis());
         }
     }

@@ -1,0 +1,84 @@
+package coop.tidewater.lab.sim.cpu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ProcessorTest {
+    private static final Processor.Pauses NO_PAUSES = new Processor.Pauses(() -> Long.MAX_VALUE, () -> 0);
+
+    @AutoClose
+    private final Scheduler scheduler = new Scheduler(1_000, 1);
+
+    private final Agenda agenda = scheduler.newAgenda();
+    private final List<String> ended = new ArrayList<>();
+
+    private Runnable note(String name) {
+        return () -> ended.add(name + "@" + agenda.nowMicros());
+    }
+
+    private List<String> play() {
+        scheduler.runUntil(100_000);
+        return ended;
+    }
+
+    @Test
+    void aSlowMachineTakesLongerAndOneThreadTakesJobsByRank() {
+        var thread = new ThreadPool(new Processor(agenda, 2, NO_PAUSES), 1, false);
+        thread.run(5, 100, note("first"));
+        thread.run(5, 100, note("last"));
+        thread.run(1, 100, note("urgent"));
+
+        assertThat(play()).containsExactly("first@200", "urgent@400", "last@600");
+    }
+
+    @Test
+    void backgroundThreadsGetTheCoresThatAreLeft() {
+        var processor = new Processor(agenda, 1, NO_PAUSES);
+        for (int thread = 1; thread < Processor.CORES; thread++) {
+            processor.spend(1_000, false, () -> {});
+        }
+        processor.spend(100, true, note("alone"));
+        processor.spend(100, true, note("sharing"));
+        processor.spend(100, false, note("foreground"));
+        processor.spend(100, true, note("starved"));
+
+        assertThat(play()).containsExactly("alone@100", "foreground@100", "sharing@200", "starved@1000");
+    }
+
+    @Test
+    void aPauseHoldsUpWorkThatIsUnderWayAndWorkThatFollows() {
+        var processor = new Processor(agenda, 1, new Processor.Pauses(() -> 1_000, () -> 5_000));
+        processor.spend(900, false, note("before"));
+        processor.later(200, () -> processor.spend(100, false, note("cause")));
+
+        assertThat(play()).containsExactly("cause@5300", "before@5900");
+    }
+
+    @Test
+    void aLoopEndsItsTurnOnlyWhenItsInputsArePaidFor() {
+        var processor = new Processor(agenda, 1, NO_PAUSES);
+        var loop = new EventLoop(processor, 1_000, 2, note("turn"));
+        for (int input = 0; input < 3; input++) {
+            loop.post(() -> loop.charge(100));
+        }
+        processor.later(400, () -> loop.post(() -> {}));
+
+        assertThat(play()).containsExactly("turn@200", "turn@300", "turn@1200");
+    }
+
+    @Test
+    void nothingEndsAfterAKill() {
+        var processor = new Processor(agenda, 1, NO_PAUSES);
+        processor.spend(100, false, note("work"));
+        processor.later(100, note("timer"));
+        processor.kill();
+
+        assertThat(play()).isEmpty();
+    }
+}
