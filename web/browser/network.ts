@@ -99,7 +99,7 @@ export class Network {
     ];
     const proposal = (await first.act({ kind: "propose", change })).receipt.inclusion.outcome.created as bigint;
     for (const other of others) await other.act({ kind: "approve", proposal, change });
-    expect((await first.act({ kind: "enact", proposal })).receipt.inclusion.outcome.verdict).toBe("done");
+    expect((await first.act({ kind: "enact", proposal, change })).receipt.inclusion.outcome.verdict).toBe("done");
   }
 
   async commons(...words: string[]): Promise<string> {

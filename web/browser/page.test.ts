@@ -33,6 +33,9 @@ test.describe("with a seat to spare", () => {
     const bobs = join(network.folder, "bobs.receipt");
     await network.commons("pay", "alice", "7", "--as", "bob", "--receipt", bobs);
     await expect(alice.statement).toHaveText([/From 1-95.*\+7/, /To 1-95.*−5/]);
+    await network.decide({ kind: "issue", recipient: 0n, amount: 40n });
+    await alice.open("Account");
+    await expect(alice.statement.first()).toHaveText(/Issued by the co-ops.*\+40/);
     await alice.page.context().setOffline(true);
     await alice.page.reload();
     await expect(await alice.check(bobs)).toContainText(/Valid.*Pay 7 credits to 0-98.*of the 4 nodes/);

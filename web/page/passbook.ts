@@ -1,5 +1,15 @@
 import { signal } from "@preact/signals";
-import { type Account, decode, Entry, fromHex, queries, type Reading, statement, toHex } from "../src/index.ts";
+import {
+  type Account,
+  creditOf,
+  decode,
+  Entry,
+  fromHex,
+  queries,
+  type Reading,
+  statement,
+  toHex,
+} from "../src/index.ts";
 import type { Connection } from "./connection.ts";
 import type { Shelf } from "./shelf.ts";
 
@@ -42,7 +52,8 @@ export class Passbook {
 
   add(entry: Entry): void {
     const { action, receipt } = entry;
-    const isPayment = action.operation.kind === "transfer" && receipt.inclusion.outcome.verdict === "done";
+    const credit = receipt.inclusion.outcome.verdict === "done" ? creditOf(action.operation) : undefined;
+    const isPayment = credit && (!credit.isIssued || credit.recipient === this.account);
     if (!isPayment || this.payments.value.some((each) => positionOf(each) === positionOf(entry))) return;
     this.payments.value = newestFirst([entry, ...this.payments.value]);
     this.shelf.set(String(positionOf(entry)), toHex(Entry.encode(entry)));

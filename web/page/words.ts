@@ -60,7 +60,9 @@ export function operationWords(operation: Operation): string {
     case "approve":
       return `Approve proposal ${operation.proposal}`;
     case "enact":
-      return `Enact proposal ${operation.proposal}`;
+      return operation.change.kind === "issue"
+        ? `Issue ${credits(operation.change.amount)} to ${accountName(operation.change.recipient)}`
+        : `Enact proposal ${operation.proposal}`;
     case "dismissSteward":
       return `Dismiss the steward ${accountName(operation.account)}`;
     case "setFrozen":

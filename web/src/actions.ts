@@ -64,11 +64,18 @@ export const Operation = union({
   appointSteward: [11, { newKey: NewKey }],
   propose: [12, { change: Change }],
   approve: [13, { proposal: varint, change: Change }],
-  enact: [14, { proposal: varint }],
+  enact: [14, { proposal: varint, change: Change }],
   dismissSteward: [15, { account: varint }],
   setFrozen: [16, { account: varint, frozen: flag }],
 });
 export type Operation = Decoded<typeof Operation>;
+
+/** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
+export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
+  const paying = operation.kind === "enact" ? operation.change : operation;
+  if (paying.kind !== "transfer" && paying.kind !== "issue") return undefined;
+  return { recipient: paying.recipient, amount: paying.amount, isIssued: paying.kind === "issue" };
+}
 
 const signedFields = {
   version: where(octet, (version) => version === VERSION, "the action's version is unknown"),

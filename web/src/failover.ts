@@ -63,6 +63,7 @@ class Attempts<T> {
   /** Those that have failed since the first second best, and those that gave one. */
   readonly #spent = new Set<number>();
   readonly #offering = new Set<number>();
+  readonly #overQuota = new Set<number>();
   readonly #deadline: number;
   #searchUntil = Infinity;
   #secondBest: SecondBest | undefined;
@@ -102,7 +103,9 @@ class Attempts<T> {
       this.#spent.size === this.links.length || this.#offering.size >= ENOUGH_NODES || time >= this.#searchUntil;
     if (this.#secondBest && hasSearched) throw this.#secondBest.outcome;
     const hasAskedEnough = this.#asked.size >= Math.min(this.links.length, LEAST_NODES_ASKED);
-    if (hasAskedEnough && time >= this.#deadline) {
+    // Whoever waits for ever wants to hear of the action's expiry.
+    const isHopeless = this.#overQuota.size >= Math.min(this.links.length, ENOUGH_NODES) && this.#deadline < Infinity;
+    if (isHopeless || (hasAskedEnough && time >= this.#deadline)) {
       if (this.#open.size === 0) throw this.#secondBest?.outcome ?? new NoAnswer(this.#last as Setback);
       return this.#searchUntil;
     }
@@ -153,6 +156,7 @@ class Attempts<T> {
       this.#searchUntil = Math.min(this.#searchUntil, now() + setback.searchMillis);
       this.#offering.add(node);
     }
+    if (setback.isLasting) this.#overQuota.add(node);
     this.#spent.add(node);
     this.#report(setback);
   }

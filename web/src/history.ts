@@ -1,5 +1,5 @@
 /** An account's statement, and the feed of all actions (PROTOCOL.md, section 9). Every entry is verified. */
-import type { Action } from "./actions.ts";
+import { type Action, creditOf } from "./actions.ts";
 import type { Client } from "./client.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { NodeLink } from "./node.ts";
@@ -57,7 +57,7 @@ export function statement(
 }
 
 function concerns({ signer, operation }: Action, account: bigint): boolean {
-  return signer === account || (operation.kind === "transfer" && operation.recipient === account);
+  return signer === account || creditOf(operation)?.recipient === account;
 }
 
 /** Every action and ruling after a position, in order, each exactly once, through any number of failing nodes, until stopped. */

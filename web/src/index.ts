@@ -1,6 +1,7 @@
 export {
   Action,
   actionId,
+  creditOf,
   MAX_POST_BYTES,
   Operation,
   type Outcome,

@@ -24,6 +24,11 @@ export class Setback extends Error {
     super(`${node}: ${reason}: ${detail}`);
   }
 
+  /** A quota is in the way that, by this node's word, is not worth waiting for. */
+  get isLasting(): boolean {
+    return this.overQuota !== undefined && this.retryAfterMillis >= LONGEST_QUOTA_WAIT_MILLIS;
+  }
+
   static ofProblem(node: string, { name, detail, overQuota }: Reply & { kind: "problem" }): Setback {
     const quotaMillis = overQuota && (1000 * Number(overQuota.retryAfterSeconds) || Infinity);
     const pauseMillis = quotaMillis && Math.min(quotaMillis, LONGEST_QUOTA_WAIT_MILLIS);

@@ -135,11 +135,19 @@ test("a read never goes behind a receipt", async () => {
 });
 
 test("a refusal leaves the member holding the action, not free to sign another", async () => {
-  const refusal = Frame.encode({ kind: "reply", tag: 0n, reply: { kind: "problem", name: "wrong-key", detail: "" } });
-  const { client, trying } = await clientOf(refusal);
+  const refusal = { kind: "problem", name: "wrong-key", detail: "", overQuota: undefined } as const;
+  const { client, trying } = await clientOf(Frame.encode({ kind: "reply", tag: 0n, reply: refusal }));
   const member = new Member(client, 0n, KEY);
   member.sign = async () => open;
   await assert.rejects(member.act(open.operation, trying), { action: open });
+});
+
+test("a quota that will not refill is reported without waiting", async () => {
+  const overQuota = { quota: "memory", isCoops: true, retryAfterSeconds: 0n } as const;
+  const reply = { kind: "problem", name: "over-quota", detail: "", overQuota } as const;
+  const { client } = await clientOf(Frame.encode({ kind: "reply", tag: 0n, reply }));
+  const failure = await client.submit(open, { patienceMillis: 1e9 }).catch((error) => error);
+  assert.deepEqual(failure.last.overQuota, overQuota);
 });
 
 const HOUR = 3_600_000;

@@ -35,7 +35,7 @@ async function actions() {
     { kind: "appointSteward", newKey },
     { kind: "propose", change: { kind: "issue", recipient: 9n, amount: 500n } },
     { kind: "approve", proposal: 1n, change: { kind: "setFrozen", account: 9n, frozen: true } },
-    { kind: "enact", proposal: 1n },
+    { kind: "enact", proposal: 1n, change: { kind: "issue", recipient: 9n, amount: 300n } },
     { kind: "dismissSteward", account: 9n },
     { kind: "setFrozen", account: 9n, frozen: true },
   ];

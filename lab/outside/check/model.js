@@ -145,10 +145,13 @@ export class Model {
     };
   }
 
-  enact({ proposal, block }) {
+  enact({ proposal, block, change: named }) {
     const { change, approvers } = this.#proposals[proposal] ?? {};
     return {
-      objections: { 'approvals lacking': !(approvers?.size >= supermajority(block.seats.length)) },
+      objections: {
+        'approvals lacking': !(approvers?.size >= supermajority(block.seats.length)),
+        'proposal differs': !isDeepStrictEqual(change, named),
+      },
       effect: () => {
         delete this.#proposals[proposal];
         if (change?.kind !== 'issue') return;

@@ -29,7 +29,7 @@ export const operations = {
   appointSteward: (keys) => join(octet(11), newKey(keys)),
   propose: (change) => join(octet(12), change),
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
-  enact: (proposal) => join(octet(14), varint(proposal)),
+  enact: (proposal, change) => join(octet(14), varint(proposal), change),
 };
 
 export const changes = {

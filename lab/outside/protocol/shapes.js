@@ -48,7 +48,7 @@ const operation = (r) =>
     11: () => ({ kind: 'appointSteward', key: r.hex(), possession: r.hex(64) }),
     12: () => ({ kind: 'propose', change: change(r) }),
     13: () => ({ kind: 'approve', proposal: r.varint(), change: change(r) }),
-    14: () => ({ kind: 'enact', proposal: r.varint() }),
+    14: () => ({ kind: 'enact', proposal: r.varint(), change: change(r) }),
   });
 
 export const action = (r) => ({

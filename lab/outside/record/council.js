@@ -37,9 +37,9 @@ export class Council {
     if (proposal < 0) return false;
     await Promise.all(others.map((operator) => this.#courier.perform(operator, operations.approve(proposal, change))));
     // One approval short: the checker will see to it that this was refused.
-    if ((await this.#courier.perform(proposer, operations.enact(proposal))).verdict === 0) return true;
+    if ((await this.#courier.perform(proposer, operations.enact(proposal, change))).verdict === 0) return true;
     await this.#courier.perform(last, operations.approve(proposal, change));
-    return (await this.#courier.perform(proposer, operations.enact(proposal))).verdict === 0;
+    return (await this.#courier.perform(proposer, operations.enact(proposal, change))).verdict === 0;
   }
 
   #operators({ seats, operators }) {

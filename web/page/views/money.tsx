@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import {
   accountName,
+  creditOf,
   type Entry,
   equal,
   MAX_AGE_MILLIS,
@@ -147,12 +148,13 @@ function Statement({ session }: { session: Session }) {
 }
 
 function Payment({ session, entry }: { session: Session; entry: Entry }) {
-  const { recipient, amount } = entry.action.operation as Transfer;
-  const isOut = entry.action.signer === session.account;
+  const { recipient = 0n, amount = 0n, isIssued } = creditOf(entry.action.operation) ?? {};
+  const isOut = !isIssued && entry.action.signer === session.account;
+  const source = isIssued ? "Issued by the co-ops" : `From ${accountName(entry.action.signer)}`;
   return (
     <li>
       <span class="grow">
-        {isOut ? `To ${accountName(recipient)}` : `From ${accountName(entry.action.signer)}`}
+        {isOut ? `To ${accountName(recipient)}` : source}
         <small>{when(entry.receipt.block.header.time)}</small>
       </span>
       <strong class={isOut ? "" : "good"}>

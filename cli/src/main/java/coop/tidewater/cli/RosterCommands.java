@@ -97,18 +97,22 @@ final class RosterCommands {
 
     @Command(name = "approve", description = "Approve a proposal that you have read with 'roster show'.")
     void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        acting.perform(session -> session.governance().proposals().stream()
+        acting.perform(session -> new Operation.Approve(proposal, changeOf(session, proposal)));
+    }
+
+    private static Change changeOf(Session session, long proposal) {
+        return session.governance().proposals().stream()
                 .filter(open -> open.number() == proposal)
-                .map(open -> new Operation.Approve(proposal, open.change()))
+                .map(Proposal::change)
                 .findFirst()
-                .orElseThrow(() -> new CommandException("there is no open proposal " + proposal)));
+                .orElseThrow(() -> new CommandException("there is no open proposal " + proposal));
     }
 
     @Command(
             name = "enact",
             description = "Carry out a proposal that more than two thirds of the operators have approved.")
     void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        acting.perform(new Operation.Enact(proposal));
+        acting.perform(session -> new Operation.Enact(proposal, changeOf(session, proposal)));
     }
 
     @Command(

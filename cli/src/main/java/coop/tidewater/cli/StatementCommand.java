@@ -1,13 +1,15 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Account;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -33,34 +35,49 @@ final class StatementCommand implements Task {
     @Option(names = "--after", paramLabel = "POSITION", description = "Only what came after this position.")
     private long after;
 
+    /** Worked backward from the proved one: what the account held after the next line to be shown. */
+    private long balance;
+
     @Override
     public void perform() throws IOException, InterruptedException {
         long account = online.home().wallet().account(name);
         try (Session session = online.open();
                 var statement = new Statement(session.client(), account)) {
-            session.find(new Query.OfAccount(account), "account " + AccountName.of(account));
-            say(List.of("position", "time", "from", "to", "change", "what", "result"));
-            statement.read(Math.max(after, 0), entry -> say(cellsOf(account, entry.action(), entry.receipt())));
+            Reading<Account> newest = session.read(new Query.OfAccount(account));
+            balance = newest.value()
+                    .orElseThrow(() -> new CommandException("there is no account " + AccountName.of(account)))
+                    .balance();
+            long first = Math.max(after, 0);
+            say(List.of("position", "time", "from", "to", "change", "what", "result", "balance"));
+            statement.read(first, newest.position(), entry -> sayLine(account, entry));
+            if (balance != 0) {
+                String left = Long.toString(balance);
+                say(List.of(Long.toString(first), "", "", "", left, "brought forward", "", left));
+            }
         }
     }
 
     /** No cell begins with someone else's text, so none can be a spreadsheet's formula. */
-    private static List<String> cellsOf(long account, Action action, Receipt receipt) {
-        String recipient = "";
-        long change = 0;
-        if (action.operation() instanceof Operation.Transfer transfer) {
-            recipient = AccountName.of(transfer.recipient());
-            long moved = receipt.outcome().succeeded() ? transfer.amount() : 0;
-            change = (transfer.recipient() == account ? moved : 0) - (action.signer() == account ? moved : 0);
-        }
-        return List.of(
+    private void sayLine(long account, Statement.Entry entry) {
+        Action action = entry.action();
+        Receipt receipt = entry.receipt();
+        long change = entry.changeOf(account);
+        say(List.of(
                 Long.toString(receipt.position()),
                 Words.time(receipt.block().header().timeMillis()),
                 AccountName.of(action.signer()),
-                recipient,
+                action.operation()
+                        .credit()
+                        .map(credit -> AccountName.of(credit.recipient()))
+                        .orElse(""),
                 Long.toString(change),
                 Words.of(action.operation()),
-                Words.of(receipt.outcome()));
+                Words.of(receipt.outcome()),
+                Long.toString(balance)));
+        balance -= change;
+        if (balance < 0) {
+            throw new CommandException("the lines do not add up to the proved balance, so the node has left one out");
+        }
     }
 
     private void say(List<String> cells) {

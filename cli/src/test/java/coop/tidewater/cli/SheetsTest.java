@@ -167,11 +167,30 @@ class SheetsTest {
         network.succeeds("pay bob 4 --as steward");
 
         List<String> statement = network.succeeds("statement steward").lines().toList();
-        assertThat(statement).hasSize(1 + keys.size() + 3);
+        assertThat(statement).hasSize(1 + keys.size() + 4);
         assertThat(statement.get(1)).startsWith("48,").contains(",1-95,-4,");
         assertThat(statement.get(2)).contains(",1-95,0,", "NOT done");
         assertThat(statement.get(3)).contains(",30,");
-        assertThat(network.succeeds("statement steward --after 46").lines()).hasSize(3);
+        assertThat(network.succeeds("statement steward --after 46").lines()).hasSize(4);
+    }
+
+    @Test
+    void aStatementHasIssuedCreditsAndAddsUpToTheBalance() {
+        network.succeeds("key new dana");
+        network.succeeds("enrol dana --as steward");
+        network.succeeds("roster issue dana 500 --as operator0");
+        network.fails("roster enact 0 --as operator0");
+        network.succeeds("roster approve 0 --as operator1");
+        network.succeeds("roster approve 0 --as operator2");
+        network.succeeds("roster enact 0 --as operator0");
+        network.succeeds("pay bob 30 --as dana");
+
+        assertThat(changesOf("dana")).containsExactly("-30", "500");
+        assertThat(changesOf("bob")).containsExactly("30", "1000");
+    }
+
+    private Stream<String> changesOf(String name) {
+        return network.succeeds("statement " + name).lines().skip(1).map(line -> line.split(",", -1)[4]);
     }
 
     @Test

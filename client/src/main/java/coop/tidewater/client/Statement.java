@@ -3,10 +3,8 @@ package coop.tidewater.client;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -36,7 +34,17 @@ public final class Statement implements AutoCloseable {
     private static final int MAX_PAGE_BYTES = 8 << 20;
     private static final JsonMapper JSON = new JsonMapper();
 
-    public record Entry(Action action, Receipt receipt) {}
+    public record Entry(Action action, Receipt receipt) {
+        /** What it added to the account's balance. */
+        public long changeOf(long account) {
+            return action.operation()
+                    .credit()
+                    .filter(_ -> receipt.outcome().succeeded())
+                    .map(credit -> (credit.recipient() == account ? credit.amount() : 0)
+                            - (action.signer() == account && !credit.isIssued() ? credit.amount() : 0))
+                    .orElse(0L);
+        }
+    }
 
     /** @param rest the highest position that has not been searched */
     private record Page(List<Entry> entries, long rest) {}
@@ -52,19 +60,17 @@ public final class Statement implements AutoCloseable {
     }
 
     /**
-     * Hands over the entries above position {@code after}, and gives the position at which they end.
+     * Hands over the entries above position {@code after}.
      *
+     * @param newest a position at which this client has read something, which brought every roster up to there
      * @throws LedgerException if no node gives a page that holds; those handed over by then are good
      */
-    public long read(long after, Consumer<Entry> reader) throws InterruptedException {
-        // The read also brings every roster up to its position.
-        long newest = client.readNewest(new Query.OfAccount(account)).join().position();
+    public void read(long after, long newest, Consumer<Entry> reader) throws InterruptedException {
         for (long through = newest; through > after; ) {
             Page page = fromAnyNode(after, through);
             page.entries().forEach(reader);
             through = page.rest();
         }
-        return newest;
     }
 
     private Page fromAnyNode(long after, long through) throws InterruptedException {
@@ -131,7 +137,10 @@ public final class Statement implements AutoCloseable {
 
     private boolean concernsAccount(Action action) {
         return action.signer() == account
-                || (action.operation() instanceof Operation.Transfer transfer && transfer.recipient() == account);
+                || action.operation()
+                        .credit()
+                        .filter(credit -> credit.recipient() == account)
+                        .isPresent();
     }
 
     @Override

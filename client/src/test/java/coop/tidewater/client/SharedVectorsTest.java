@@ -138,7 +138,7 @@ class SharedVectorsTest {
             case "appointSteward" -> new Operation.AppointSteward(NewKey.forEnrolment(KEY));
             case "propose" -> new Operation.Propose(new Change.Issue(9, 500));
             case "approve" -> new Operation.Approve(1, new Change.SetFrozen(9, true));
-            case "enact" -> new Operation.Enact(1);
+            case "enact" -> new Operation.Enact(1, new Change.Issue(9, 300));
             case "dismissSteward" -> new Operation.DismissSteward(9);
             case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");

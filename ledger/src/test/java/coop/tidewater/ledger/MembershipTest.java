@@ -31,7 +31,9 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ class MembershipTest {
     private static final Item GARBAGE = new Item(new byte[] {1, 2, 3});
     private static final Genesis.Discipline DISCIPLINE = Genesis.Discipline.STANDARD;
 
+    private final Map<Long, Change> proposed = new HashMap<>();
     private Town town = new Town(7, DISCIPLINE);
     private Ledger ledger = town.open();
 
@@ -168,8 +171,8 @@ class MembershipTest {
         long admission = approved(new Change.Admit(Town.candidate(7, "node")));
         town.order(
                 ledger,
-                town.action(operator(0), new Operation.Enact(removal)),
-                town.action(operator(0), new Operation.Enact(admission)));
+                town.action(operator(0), new Operation.Enact(removal, proposed.get(removal))),
+                town.action(operator(0), new Operation.Enact(admission, proposed.get(admission))));
 
         assertThat(ledger.roster().epoch()).isEqualTo(1);
         assertThat(seats()).containsExactly(0, 1, 2, 3, 4, 5, 7);
@@ -219,6 +222,8 @@ class MembershipTest {
         assertThat(enact(issue)).isEqualTo(Verdict.APPROVALS_LACKING);
         long successor = ledger.governance().operatorAccount(1).orElseThrow();
         town.order(ledger, town.action(successor, Town.key("successor"), approvalOf(issue)));
+        assertThat(verdict(operator(0), new Operation.Enact(issue, new Change.Issue(2, 1))))
+                .isEqualTo(Verdict.PROPOSAL_DIFFERS);
         assertThat(enact(issue)).isEqualTo(Verdict.DONE);
     }
 
@@ -402,9 +407,11 @@ class MembershipTest {
     }
 
     private long propose(Change change) {
-        return town.perform(ledger, operator(0), new Operation.Propose(change))
+        long number = town.perform(ledger, operator(0), new Operation.Propose(change))
                 .created()
                 .orElseThrow();
+        proposed.put(number, change);
+        return number;
     }
 
     private void approve(long proposal, int... seats) {
@@ -426,7 +433,7 @@ class MembershipTest {
     }
 
     private Verdict enact(long proposal) {
-        return verdict(operator(0), new Operation.Enact(proposal));
+        return verdict(operator(0), new Operation.Enact(proposal, proposed.get(proposal)));
     }
 
     private List<Integer> seats() {

@@ -108,7 +108,8 @@ final class TestNetwork implements AutoCloseable {
         var change = new Change.Admit(new Candidate(seat, keys.blockKey().provePossession()));
         long proposal = asOperator(0, new Operation.Propose(change)).created().orElseThrow();
         IntStream.range(0, operators.size()).forEach(id -> asOperator(id, new Operation.Approve(proposal, change)));
-        assertThat(asOperator(0, new Operation.Enact(proposal)).verdict()).isEqualTo(Verdict.DONE);
+        assertThat(asOperator(0, new Operation.Enact(proposal, change)).verdict())
+                .isEqualTo(Verdict.DONE);
         found(seat, keys);
     }
 

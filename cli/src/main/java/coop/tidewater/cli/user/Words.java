@@ -56,7 +56,7 @@ public final class Words {
             case Operation.Propose propose -> "proposes to " + of(propose.change());
             case Operation.Approve approve ->
                 "approves proposal " + approve.proposal() + ", to " + of(approve.change());
-            case Operation.Enact enact -> "enacts proposal " + enact.proposal();
+            case Operation.Enact enact -> "enacts proposal " + enact.proposal() + ", to " + of(enact.change());
             case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
             case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };

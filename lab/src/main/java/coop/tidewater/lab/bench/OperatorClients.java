@@ -48,8 +48,9 @@ final class OperatorClients implements AutoCloseable {
                 .map(operator -> perform(operator, new Operation.Approve(number, change)))
                 .toList()
                 .forEach(CompletableFuture::join);
-        Verdict verdict =
-                perform(seated.getFirst(), new Operation.Enact(number)).join().verdict();
+        Verdict verdict = perform(seated.getFirst(), new Operation.Enact(number, change))
+                .join()
+                .verdict();
         boolean wasOvertakenBySuspensions = verdict == Verdict.NOT_AN_OPERATOR;
         return wasOvertakenBySuspensions ? enact(change) : verdict;
     }

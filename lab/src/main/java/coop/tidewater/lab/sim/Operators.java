@@ -92,7 +92,7 @@ final class Operators {
             seats.forEach(
                     seat -> sign(seat, new Operation.Approve(proposal.get().number(), change), governance));
         } else {
-            sign(seats.getLast(), new Operation.Enact(proposal.get().number()), governance);
+            sign(seats.getLast(), new Operation.Enact(proposal.get().number(), change), governance);
         }
     }
 

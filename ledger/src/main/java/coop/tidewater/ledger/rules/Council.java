@@ -81,8 +81,10 @@ final class Council {
         return Outcome.DONE;
     }
 
-    Outcome enact(long number) {
-        return Outcome.of(find(number).map(this::enact).orElse(Verdict.NO_SUCH_PROPOSAL));
+    Outcome enact(long number, Change change) {
+        return Outcome.of(find(number)
+                .map(proposal -> proposal.change().equals(change) ? enact(proposal) : Verdict.PROPOSAL_DIFFERS)
+                .orElse(Verdict.NO_SUCH_PROPOSAL));
     }
 
     private Verdict enact(Proposal proposal) {

@@ -89,7 +89,8 @@ public final class Rules {
             case Operation.Propose(Change change) -> council.asOperator(signer, seat -> council.propose(seat, change));
             case Operation.Approve(long proposal, Change change) ->
                 council.asOperator(signer, seat -> council.approve(seat, proposal, change));
-            case Operation.Enact(long proposal) -> council.asOperator(signer, seat -> council.enact(proposal));
+            case Operation.Enact(long proposal, Change change) ->
+                council.asOperator(signer, seat -> council.enact(proposal, change));
             case Operation.DismissSteward(long account) ->
                 council.asOperator(signer, seat -> Outcome.of(sanctions.dismiss(seat, account)));
             case Operation.SetFrozen(long account, boolean frozen) ->

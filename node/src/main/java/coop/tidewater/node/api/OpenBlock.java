@@ -2,7 +2,6 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -41,9 +40,11 @@ final class OpenBlock {
         return switch (leaf.transaction()) {
             case Action action ->
                 action.signer() == account
-                        || (action.operation() instanceof Operation.Transfer transfer
-                                && transfer.recipient() == account
-                                && leaf.outcome().succeeded());
+                        || (leaf.outcome().succeeded()
+                                && action.operation()
+                                        .credit()
+                                        .filter(credit -> credit.recipient() == account)
+                                        .isPresent());
             case Ruling _ -> false;
         };
     }
@@ -59,9 +60,10 @@ final class OpenBlock {
         switch (leaf.transaction()) {
             case Action action -> {
                 json.put("signer", AccountName.of(action.signer()));
-                if (action.operation() instanceof Operation.Transfer transfer) {
-                    json.put("recipient", AccountName.of(transfer.recipient())).put("amount", transfer.amount());
-                }
+                action.operation()
+                        .credit()
+                        .ifPresent(credit -> json.put("recipient", AccountName.of(credit.recipient()))
+                                .put("amount", credit.amount()));
             }
             case Ruling ruling -> {
                 ruling.convicted().forEach(json.putArray("convicted")::add);

@@ -161,7 +161,7 @@ final class ScriptedNode implements Host, AutoCloseable {
         var change = new Change.Admit(candidate(seats));
         var actions = new ArrayList<>(List.of(sign(members, new Operation.Propose(change))));
         IntStream.range(1, 4).forEach(id -> actions.add(sign(members + id, new Operation.Approve(proposal, change))));
-        actions.add(sign(members, new Operation.Enact(proposal)));
+        actions.add(sign(members, new Operation.Enact(proposal, change)));
         assertThat(order(actions).block().header().endsEpoch()).isTrue();
     }
 

@@ -9,10 +9,19 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 
 /** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
 public sealed interface Operation {
+    /** @param isIssued the credits are new, and do not come from the signer */
+    record Credit(long recipient, long amount, boolean isIssued) {}
+
     void encode(Encoder out);
+
+    /** What it pays into an account, if it succeeds. */
+    default Optional<Credit> credit() {
+        return Optional.empty();
+    }
 
     static Operation decode(Decoder in) {
         int kind = in.octet();
@@ -30,7 +39,7 @@ public sealed interface Operation {
             case 11 -> new AppointSteward(NewKey.decode(in));
             case 12 -> new Propose(Change.decode(in));
             case 13 -> new Approve(in.varint(), Change.decode(in));
-            case 14 -> new Enact(in.varint());
+            case 14 -> new Enact(in.varint(), Change.decode(in));
             case 15 -> new DismissSteward(in.varint());
             case 16 -> new SetFrozen(in.varint(), in.flag());
             default -> throw new MalformedException("there is no operation of kind " + kind);
@@ -40,6 +49,11 @@ public sealed interface Operation {
     record Transfer(long recipient, long amount) implements Operation {
         public Transfer {
             require(amount > 0, "a transfer moves at least one credit");
+        }
+
+        @Override
+        public Optional<Credit> credit() {
+            return Optional.of(new Credit(recipient, amount, false));
         }
 
         @Override
@@ -154,11 +168,21 @@ public sealed interface Operation {
         }
     }
 
-    /** Any operator carries out a proposal that a supermajority of the operators has approved. */
-    record Enact(long proposal) implements Operation {
+    /**
+     * Any operator carries out a proposal that a supermajority of the operators has approved. It repeats the change, so that
+     * its receipt alone proves what was done, such as whom credits were issued to.
+     */
+    record Enact(long proposal, Change change) implements Operation {
+        @Override
+        public Optional<Credit> credit() {
+            return change instanceof Change.Issue(long recipient, long amount)
+                    ? Optional.of(new Credit(recipient, amount, true))
+                    : Optional.empty();
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(14).varint(proposal);
+            change.encode(out.octet(14).varint(proposal));
         }
     }
 
