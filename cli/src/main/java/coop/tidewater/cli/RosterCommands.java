@@ -14,6 +14,8 @@ import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "roster", description = "As an operator, propose, approve and enact changes to the network.")
 final class RosterCommands {
     private static final String DESCRIPTOR = "DESCRIPTOR";
+    private static final int LAG_SECONDS = 5;
     private static final String PROPOSAL = "PROPOSAL";
     private static final String BY_VOTE_HELP = "Propose it to all the operators instead, for an account of any co-op.";
 
@@ -101,11 +104,21 @@ final class RosterCommands {
     }
 
     private static Change changeOf(Session session, long proposal) {
-        return session.governance().proposals().stream()
+        return governanceSince(proposal, session).proposals().stream()
                 .filter(open -> open.number() == proposal)
                 .map(Proposal::change)
                 .findFirst()
                 .orElseThrow(() -> new CommandException("there is no open proposal " + proposal));
+    }
+
+    /** Another operator may have had the proposal's receipt a moment before the node that answers here has its block. */
+    private static Governance governanceSince(long proposal, Session session) {
+        Governance governance = session.governance();
+        for (int left = LAG_SECONDS; left > 0 && governance.proposalCount() <= proposal; left--) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            governance = session.governance();
+        }
+        return governance;
     }
 
     @Command(

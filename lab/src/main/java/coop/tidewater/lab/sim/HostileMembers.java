@@ -4,13 +4,17 @@ import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
- * Members without credits sign whatever costs the nodes most, and wait for no answer. Their actions go straight into the
- * entry nodes' events, as a lying node would put them there, so it is the ledger that must bound them.
+ * Members without credits sign whatever costs the nodes most, and heed no answer.
+ *
+ * @param isSmuggled whether their actions go straight into the entry nodes' events, as a lying node would put them there.
+ *     Then only the ledger can bound them
  */
-record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSecond, long untilMicros)
+record HostileMembers(
+        List<Integer> entryNodes, Abuse abuse, boolean isSmuggled, double actionsPerSecond, long untilMicros)
         implements Trouble {
     private static final int POST_BYTES = 8_000;
 
@@ -44,10 +48,18 @@ record HostileMembers(List<Integer> entryNodes, Abuse abuse, double actionsPerSe
                 nowMicros + 1 + Micros.ofSeconds(random.nextExponential() * entryNodes.size() / actionsPerSecond);
         if (dueMicros < untilMicros) {
             entry.agenda().at(dueMicros, () -> {
-                new Mole(world, entry)
-                        .smuggle(List.of(action(world, nowMicros, random).toItem()));
+                send(action(world, nowMicros, random), world, entry);
                 sendLater(world, entry, random);
             });
+        }
+    }
+
+    private void send(Action action, World world, Machine entry) {
+        if (isSmuggled) {
+            new Mole(world, entry).smuggle(List.of(action.toItem()));
+        } else {
+            var client = new Desk.Client(entry.agenda(), entry.id());
+            entry.serve(desk -> desk.submit(client, action, true, Optional.empty(), _ -> {}));
         }
     }
 

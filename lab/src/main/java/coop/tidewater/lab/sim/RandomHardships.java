@@ -71,7 +71,7 @@ record RandomHardships(Dice dice, boolean isOn, int nodes, long endMicros) {
         HostileMembers.Abuse[] abuses = HostileMembers.Abuse.values();
         for (int left = chance(0.3) ? dice.from(1, 2) : 0; left > 0; left--) {
             var abuse = abuses[dice.from(0, abuses.length - 1)];
-            var members = new HostileMembers(someNodes(), abuse, dice.scale(10, 300), endMicros);
+            var members = new HostileMembers(someNodes(), abuse, dice.chance(0.5), dice.scale(10, 300), endMicros);
             spells.add(new Plan.Spell(moment(), endMicros, members));
         }
         return spells;

@@ -12,8 +12,10 @@ class HostileMembersTest {
     @ParameterizedTest
     @EnumSource
     void theirActionsAreCarriedAndEveryOtherMemberIsStillServed(HostileMembers.Abuse abuse) {
-        var members = new HostileMembers(List.of(0, 1), abuse, 300, Micros.ofSeconds(6));
-        Result result = new Script(4).during(3, 6, members).run(6);
+        Result result = new Script(4)
+                .during(3, 6, new HostileMembers(List.of(0), abuse, true, 150, Micros.ofSeconds(6)))
+                .during(3, 6, new HostileMembers(List.of(1), abuse, false, 150, Micros.ofSeconds(6)))
+                .run(6);
         assertThat(result.violations()).isEmpty();
         assertThat(result.waits().receipted()).isEqualTo(result.waits().offered());
         assertThat(result.counts().of(Mark.ITEMS_CARRIED))
