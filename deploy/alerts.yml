@@ -76,3 +76,10 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The node spends a quarter of its time collecting garbage. Raise -Xmx."
+
+      - alert: CommonsQuotaNearlySpent
+        expr: commons_quota_used_bytes / commons_quota_limit_bytes > 0.9
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "A co-op has used nine tenths of a quota. 'commons status' names its heaviest account; 'commons roster budget' proposes more."

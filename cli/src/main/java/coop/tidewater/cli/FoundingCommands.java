@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,7 +80,7 @@ final class FoundingCommands {
     @Command(
             name = "found",
             description =
-                    "Assemble a genesis. The same name, time and descriptors give the same hash on every machine.")
+                    "Assemble a genesis. The same options and descriptors give the same hash on every machine.")
     void found(
             @Mixin Home home,
             @Option(names = "--name", required = true, paramLabel = "NAME", description = "The network's name.")
@@ -96,6 +97,12 @@ final class FoundingCommands {
                             paramLabel = "FOLDER",
                             description = "A new folder for the genesis.")
                     Path out,
+            @Option(
+                            names = "--members",
+                            split = ",",
+                            paramLabel = "ID=COUNT",
+                            description = "Each co-op's membership, by which the budgets are divided (default: equally).")
+                    @Nullable Map<Integer, Integer> members,
             @Parameters(paramLabel = "DESCRIPTOR", arity = "4..*", description = "One from each co-op.")
                     List<Path> descriptors)
             throws IOException {
@@ -103,8 +110,16 @@ final class FoundingCommands {
                 !time.isAfter(Instant.now()) && !time.isBefore(Instant.EPOCH),
                 "--time must be in the past, and after 1970");
         Roster roster = rosterOf(descriptors);
+        require(
+                members == null
+                        || (members.size() == roster.size()
+                                && roster.seats().stream().allMatch(seat -> members.getOrDefault(seat.id(), 0) > 0)),
+                "--members must give a count of at least 1 for each descriptor's id, and for no other");
         var folder = new NetworkFolder(Files.createDirectory(out));
         try (Founding founding = Founding.inFolder(folder.foundingState(), time.toEpochMilli())) {
+            if (members != null) {
+                members.forEach(founding::weigh);
+            }
             Genesis genesis = founding.finish(name, roster, Genesis.Discipline.STANDARD);
             Files.write(folder.genesisFile(), genesis.bytes());
             roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));

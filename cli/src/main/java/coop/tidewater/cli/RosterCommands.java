@@ -8,6 +8,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
@@ -96,6 +97,13 @@ final class RosterCommands {
             @Parameters(paramLabel = "CREDITS") long amount)
             throws IOException {
         acting.perform(new Operation.Propose(new Change.Issue(acting.wallet().account(account), amount)));
+    }
+
+    @Command(name = "budget", description = "Propose a new budget for a co-op. 'status --coop' shows its present one.")
+    void budget(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id, @Mixin BudgetOptions options)
+            throws IOException {
+        acting.perform(session -> new Operation.Propose(new Change.SetBudget(
+                id, options.applyTo(session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
     }
 
     @Command(name = "approve", description = "Approve a proposal that you have read with 'roster show'.")

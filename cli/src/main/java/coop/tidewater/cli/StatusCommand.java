@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Ask each node how it is. This is only their word. Fails if none is serving.")
+@Command(name = "status", description = "Ask each node how it is, which is only their word, and show who uses what. Fails if none is serving.")
 final class StatusCommand implements Task {
     private static final int TIMEOUT_SECONDS = 3;
 
@@ -23,6 +25,15 @@ final class StatusCommand implements Task {
 
     @Mixin
     private Online online;
+
+    @Option(names = "--top", paramLabel = "N", description = "How many co-ops' usage to show (default: 5).")
+    private int top = 5;
+
+    @Option(names = "--coop", paramLabel = "ID", description = "Show this co-op's budget and usage instead.")
+    private @Nullable Integer coop;
+
+    @Option(names = "--account", paramLabel = "ACCOUNT", description = "Show this account's usage instead.")
+    private @Nullable String account;
 
     @Override
     public void perform() throws IOException {
@@ -36,7 +47,15 @@ final class StatusCommand implements Task {
             if (asked.stream().noneMatch(report -> report.join().serving())) {
                 throw new CommandException("no node is serving");
             }
+            usage(new QuotaReport(session)).forEach(online.home()::say);
         }
+    }
+
+    private List<String> usage(QuotaReport report) throws IOException {
+        if (account != null) {
+            return report.ofAccount(online.home().wallet().account(account));
+        }
+        return coop == null ? report.ofCoops(Math.max(0, top)) : report.ofCoop(coop);
     }
 
     private static CompletableFuture<Report> ask(NodeClient node, Hash network) {

@@ -92,6 +92,11 @@ public final class Founding implements AutoCloseable {
         coops.setBudget(coop, budget);
     }
 
+    /** The co-ops, as they would be founded with what has been added so far. */
+    public List<Coop> coops() {
+        return coops.records();
+    }
+
     /** Nobody is charged for a founding space. */
     public long addSpace(String name, boolean open) {
         spaces.add(Space.empty(name, open));
@@ -134,7 +139,7 @@ public final class Founding implements AutoCloseable {
                     new Governance.Operator(seat.id(), addAccount(Account.member(seat.operatorKey(), seat.id(), 0))));
         }
         var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0);
-        List<Coop> founded = coops.finish();
+        List<Coop> founded = coops();
         var summary = new StateSummary(
                 write(Table.ACCOUNTS, accounts.size(), accounts::get),
                 write(Table.SPACES, spaces.size(), space -> spaces.get(space).bytes()),

@@ -44,7 +44,7 @@ final class FoundingCoops {
         tallyOf(coop).budget = budget;
     }
 
-    List<Coop> finish() {
+    List<Coop> records() {
         long allMembers = tallies.stream().mapToLong(Tally::members).sum();
         return tallies.stream()
                 .map(tally -> Coop.NEW

@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 record Metrics(PrometheusRegistry registry) {
     void watch(RealEffects parts, Counters tally, Ledger ledger) {
         watchProcess();
+        new QuotaMetrics(ledger, registry).register();
         watchLinks(parts.mesh().traffic());
         watchReplica(parts.loop(), tally);
         gauge(

@@ -70,7 +70,7 @@ final class Bloat implements ActionSource {
             return space.admin().sign(new Operation.Publish(space.id(), body));
         }
         return anyOf(recruits.subList(0, Math.min(SCATTERING_ACCOUNTS, recruits.size())))
-                .sign(random.nextLong(Action.MAX_NUMBER), new Operation.Transfer(0, 1));
+                .sign(random.nextLong(Action.highestNumberAt(0)), new Operation.Transfer(0, 1));
     }
 
     @Override

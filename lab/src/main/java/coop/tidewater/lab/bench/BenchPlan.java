@@ -9,10 +9,14 @@ import coop.tidewater.protocol.crypto.Hash;
 import java.nio.charset.StandardCharsets;
 
 /** All that follows from a workload, its scaling and the number of nodes. Every machine of a run works out the same. */
-record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults) {
+record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQuotas) {
     static BenchPlan of(Workload unscaled, Scaling scaling, int nodes) {
         Population population = new Population(scaling.apply(unscaled), nodes);
-        return new BenchPlan(scaling, new Cast(population), FaultPlan.of(population));
+        return new BenchPlan(scaling, new Cast(population), FaultPlan.of(population), false);
+    }
+
+    BenchPlan withFullQuotas() {
+        return new BenchPlan(scaling, cast, faults, true);
     }
 
     Workload workload() {

@@ -2,11 +2,13 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.crowd.CastFounding;
+import coop.tidewater.lab.crowd.FullQuotas;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Founds a plan's network. The same plan and addresses give the same genesis on every machine. */
@@ -48,7 +51,12 @@ final class Founder {
     Genesis found(Path foundingState, List<Address> peerAddresses) throws IOException {
         cast.deriveKeys(Share.WHOLE);
         try (Founding founding = Founding.inFolder(foundingState, FOUNDING_MILLIS)) {
-            CastFounding.add(cast, founding, account -> cast.key(account).publicKey());
+            IntFunction<PublicKey> keys = account -> cast.key(account).publicKey();
+            if (plan.hasFullQuotas()) {
+                FullQuotas.add(cast, founding, keys);
+            } else {
+                CastFounding.add(cast, founding, keys);
+            }
             addOldPosts(founding);
             return founding.finish(plan.networkName(), roster(peerAddresses), Genesis.Discipline.STANDARD);
         }

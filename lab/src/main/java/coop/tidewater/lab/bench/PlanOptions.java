@@ -33,6 +33,9 @@ final class PlanOptions {
     @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")
     private @Nullable Double stateGigabytes;
 
+    @Option(names = "--full-quotas", description = "Founds every co-op with its memory budget spent in the costliest way.")
+    private boolean fullQuotas;
+
     BenchPlan plan() {
         if (nodes < 1 || nodes > Roster.MAX_SEATS) {
             throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
@@ -45,6 +48,7 @@ final class PlanOptions {
         if (unscaled.hasBulkPayments()) {
             throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
         }
-        return BenchPlan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
+        BenchPlan plan = BenchPlan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
+        return fullQuotas ? plan.withFullQuotas() : plan;
     }
 }

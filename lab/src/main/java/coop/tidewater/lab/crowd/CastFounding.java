@@ -6,6 +6,7 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.function.IntFunction;
 
 /** Puts a {@link Cast}'s accounts and spaces into a ledger that is being founded. */
@@ -23,16 +24,21 @@ public final class CastFounding {
     }
 
     public static void add(Cast cast, Founding founding, IntFunction<PublicKey> keys) {
+        add(cast, founding, keys, UsedNumbers.none());
+    }
+
+    /** @param used the numbers that every honest account has used already */
+    static void add(Cast cast, Founding founding, IntFunction<PublicKey> keys, UsedNumbers used) {
         var adder = new CastFounding(cast, founding, keys);
-        adder.addAccounts();
+        adder.addAccounts(used);
         adder.addSpaces();
         adder.addAbusers();
     }
 
-    private void addAccounts() {
+    private void addAccounts(UsedNumbers used) {
         for (int account = 0; account < cast.honestAccounts(); account++) {
             int coop = account < population.people() ? population.coopOf(account) : 0;
-            founding.addAccount(Account.member(keys.apply(account), coop, cast.startingCredits(account)));
+            founding.addAccount(Account.member(keys.apply(account), coop, cast.startingCredits(account)).withUsed(used));
         }
     }
 

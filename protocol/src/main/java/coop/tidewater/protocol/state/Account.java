@@ -51,6 +51,10 @@ public record Account(
         return new Account(key, coop, steward, frozen, balance, used, newRoles, usage);
     }
 
+    public Account withUsed(UsedNumbers newUsed) {
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage);
+    }
+
     public Account withUsage(Usage newUsage) {
         return new Account(key, coop, steward, frozen, balance, used, roles, newUsage);
     }

@@ -57,7 +57,17 @@ public final class UsedNumbers {
     }
 
     public static UsedNumbers none() {
-        return new UsedNumbers(0, new ArrayList<>(), Ranges.NONE);
+        return of();
+    }
+
+    /** Distinct numbers, so few that they need no page. */
+    public static UsedNumbers of(long... numbers) {
+        Ranges ranges = Ranges.NONE;
+        for (long number : numbers) {
+            ranges = ranges.with(number);
+        }
+        require(ranges.count() <= MAX_RECENT_RANGES, "an account holds at most " + MAX_RECENT_RANGES + " ranges");
+        return new UsedNumbers(0, new ArrayList<>(), ranges);
     }
 
     /** The page that says whether this number is used; empty if the account says so itself. */

@@ -1,0 +1,40 @@
+package coop.tidewater.node;
+
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Coop;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Optional;
+import java.util.function.ToLongBiFunction;
+
+/** Who uses what, by co-op and quota, as of the newest certified block. */
+record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
+    void register() {
+        gauge("commons_quota_limit_bytes", "What a co-op may use", (coop, quota) -> coop.budget()
+                .ofCoop(quota)
+                .bytes());
+        gauge("commons_quota_used_bytes", "What a co-op is using", (coop, quota) -> coop.usageAt(
+                        ledger.certified().header().timeMillis())
+                .of(quota));
+    }
+
+    private void gauge(String name, String help, ToLongBiFunction<Coop, Quota> bytes) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .labelNames("coop", "quota")
+                .callback(report -> {
+                    Optional<Coop> coop;
+                    for (int id = 0; (coop = ledger.coop(id)).isPresent(); id++) {
+                        if (coop.get().exists()) {
+                            for (Quota quota : Quota.SHARED) {
+                                report.call(
+                                        (double) bytes.applyAsLong(coop.get(), quota), String.valueOf(id), quota.slug());
+                            }
+                        }
+                    }
+                })
+                .register(registry);
+    }
+}
