@@ -79,8 +79,7 @@ final class FoundingCommands {
 
     @Command(
             name = "found",
-            description =
-                    "Assemble a genesis. The same options and descriptors give the same hash on every machine.")
+            description = "Assemble a genesis. The same options and descriptors give the same hash on every machine.")
     void found(
             @Mixin Home home,
             @Option(names = "--name", required = true, paramLabel = "NAME", description = "The network's name.")
@@ -101,8 +100,10 @@ final class FoundingCommands {
                             names = "--members",
                             split = ",",
                             paramLabel = "ID=COUNT",
-                            description = "Each co-op's membership, by which the budgets are divided (default: equally).")
-                    @Nullable Map<Integer, Integer> members,
+                            description =
+                                    "Each co-op's membership, by which the budgets are divided (default: equally).")
+                    @Nullable
+                    Map<Integer, Integer> members,
             @Parameters(paramLabel = "DESCRIPTOR", arity = "4..*", description = "One from each co-op.")
                     List<Path> descriptors)
             throws IOException {

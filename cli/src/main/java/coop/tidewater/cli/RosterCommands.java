@@ -103,7 +103,9 @@ final class RosterCommands {
     void budget(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id, @Mixin BudgetOptions options)
             throws IOException {
         acting.perform(session -> new Operation.Propose(new Change.SetBudget(
-                id, options.applyTo(session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
+                id,
+                options.applyTo(
+                        session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
     }
 
     @Command(name = "approve", description = "Approve a proposal that you have read with 'roster show'.")

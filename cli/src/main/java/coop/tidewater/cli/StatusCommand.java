@@ -17,7 +17,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Ask each node how it is, which is only their word, and show who uses what. Fails if none is serving.")
+@Command(
+        name = "status",
+        description =
+                "Ask each node how it is, which is only their word, and show who uses what. Fails if none is serving.")
 final class StatusCommand implements Task {
     private static final int TIMEOUT_SECONDS = 3;
 

@@ -55,6 +55,7 @@ class OperatorsTest {
         assertThat(terminal.run("coop0", "roster remove 3 --as operator").output())
                 .contains("NOT done");
 
+        spendABudgetAndVoteForMore();
         admitTwoBeforeEitherRuns();
         changeKeyAndAddress();
         removeTwoFounders();
@@ -80,13 +81,26 @@ class OperatorsTest {
         assertThat(succeeds("stranger", "roster show")).contains("Epoch 6 has 4 nodes", "1,000 credits");
     }
 
+    private void spendABudgetAndVoteForMore() {
+        assertThat(succeeds("coop0", "status --coop 0")).contains("weight 700, 752.1 MB of memory");
+        enact("budget 0 --memory 1kB", 0, 1, 2);
+        succeeds("coop0", "key new dora");
+        assertThat(terminal.fails("coop0", "enrol dora --as steward"))
+                .contains("the co-op has used up its memory budget", "voted a larger budget");
+        assertThat(succeeds("coop0", "status")).contains("4 co-ops use", "co-op 0: memory 960 bytes (96%)");
+
+        enact("budget 0 --memory 1.5MB", 0, 1, 2);
+        succeeds("coop0", "enrol dora --as steward");
+        assertThat(succeeds("coop0", "status --account steward")).contains("of co-op 0, uses memory 0 bytes");
+    }
+
     private void found() {
         for (int id = 0; id < 4; id++) {
             describe(id, id);
         }
         String said = succeeds(
                 "coop0",
-                "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out @founded"
+                "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out @founded --members 0=700,1=100,2=100,3=100"
                         + " @coop0/descriptor @coop1/descriptor @coop2/descriptor @coop3/descriptor");
         network = Pattern.compile("\\p{XDigit}{64}")
                 .matcher(said)

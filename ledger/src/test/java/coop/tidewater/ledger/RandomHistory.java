@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.Rules;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -10,17 +11,31 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 
 /** Blocks of random actions, good and bad, with what the naive state makes of each. */
 final class RandomHistory {
     record Step(long timeMillis, List<Action> actions, List<BlockBody.Entry> entries, Hash stateRoot) {}
 
-    final Town town = new Town();
+    /** So small that a long history runs into each of its limits. */
+    static final Budget TIGHT =
+            new Budget(1, new Limit(100_000, 0), new Limit(25_000, 20_000_000), new Limit(55_000, 20_000_000));
+
+    /** The quotas that some action was over. */
+    final Set<Quota> passedOver = EnumSet.noneOf(Quota.class);
+
+    final Town town = new Town(TIGHT);
     final NaiveState naive = new NaiveState(town.open());
     private final List<Step> steps = new ArrayList<>();
     private final List<Action> sent = new ArrayList<>();
@@ -37,6 +52,7 @@ final class RandomHistory {
                         !sent.isEmpty() && random.nextInt(10) == 0 ? sent.get(random.nextInt(sent.size())) : fresh();
                 sent.add(action);
                 step.actions.add(action);
+                noteQuota(action);
                 rules.apply(action).ifPresent(outcome -> step.entries.add(new BlockBody.Entry(action, outcome)));
             }
             rules.close();
@@ -64,6 +80,14 @@ final class RandomHistory {
                         .actionsTree()
                         .root());
         return applied;
+    }
+
+    private void noteQuota(Action action) {
+        Account signer = naive.accountList.get((int) action.signer());
+        Coop coop = naive.coopList.get(signer.coop());
+        new Charge(action, signer, coop, naive.governance(), page -> naive.pageList.get((int) page), town.nowMillis())
+                .obstacle()
+                .ifPresent(over -> passedOver.add(over.quota()));
     }
 
     private Action fresh() {

@@ -160,8 +160,9 @@ class StorageTest {
     }
 
     private Genesis foundOnDisk() {
-        return Town.found(
-                Founding.inFolder(folder.resolve("founding"), Town.FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD);
+        Founding founding = Founding.inFolder(folder.resolve("founding"), Town.FOUNDED_MILLIS);
+        founding.setBudget(Town.COOP, RandomHistory.TIGHT);
+        return Town.found(founding, 4, Genesis.Discipline.STANDARD);
     }
 
     private record FillingStore(Store store, AtomicBoolean full) implements Store {

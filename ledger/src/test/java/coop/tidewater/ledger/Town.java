@@ -20,6 +20,7 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -42,6 +43,7 @@ import java.util.stream.LongStream;
 final class Town {
     static final long FOUNDED_MILLIS = 1_000_000;
     static final int MEMBERS = 12;
+    static final int COOP = 7;
     static final long STEWARD = 0;
     static final long BALANCE = 100;
     /** Open, with two admins (1 and 2) and one member (3), who wrote all the founding posts. */
@@ -68,11 +70,18 @@ final class Town {
         this.genesis = found(Founding.inStore(founded, FOUNDED_MILLIS), seats, discipline);
     }
 
+    /** With this budget for the members' co-op. */
+    Town(Budget budget) {
+        Founding founding = Founding.inStore(founded, FOUNDED_MILLIS);
+        founding.setBudget(COOP, budget);
+        this.genesis = found(founding, 4, Genesis.Discipline.STANDARD);
+    }
+
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline) {
         try (founding) {
-            founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), 7, BALANCE));
+            founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), COOP, BALANCE));
             LongStream.range(1, MEMBERS)
-                    .forEach(i -> founding.addAccount(Account.member(keyOf(i).publicKey(), 7, BALANCE)));
+                    .forEach(i -> founding.addAccount(Account.member(keyOf(i).publicKey(), COOP, BALANCE)));
             founding.addSpace("commons", true);
             founding.grant(1, COMMONS, Role.ADMIN);
             founding.grant(2, COMMONS, Role.ADMIN);

@@ -11,12 +11,15 @@ import java.util.function.ToLongBiFunction;
 /** Who uses what, by co-op and quota, as of the newest certified block. */
 record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
     void register() {
-        gauge("commons_quota_limit_bytes", "What a co-op may use", (coop, quota) -> coop.budget()
-                .ofCoop(quota)
-                .bytes());
-        gauge("commons_quota_used_bytes", "What a co-op is using", (coop, quota) -> coop.usageAt(
-                        ledger.certified().header().timeMillis())
-                .of(quota));
+        gauge(
+                "commons_quota_limit_bytes",
+                "What a co-op may use",
+                (coop, quota) -> coop.budget().ofCoop(quota).bytes());
+        gauge(
+                "commons_quota_used_bytes",
+                "What a co-op is using",
+                (coop, quota) ->
+                        coop.usageAt(ledger.certified().header().timeMillis()).of(quota));
     }
 
     private void gauge(String name, String help, ToLongBiFunction<Coop, Quota> bytes) {
@@ -30,7 +33,9 @@ record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
                         if (coop.get().exists()) {
                             for (Quota quota : Quota.SHARED) {
                                 report.call(
-                                        (double) bytes.applyAsLong(coop.get(), quota), String.valueOf(id), quota.slug());
+                                        (double) bytes.applyAsLong(coop.get(), quota),
+                                        String.valueOf(id),
+                                        quota.slug());
                             }
                         }
                     }

@@ -33,7 +33,9 @@ final class PlanOptions {
     @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")
     private @Nullable Double stateGigabytes;
 
-    @Option(names = "--full-quotas", description = "Founds every co-op with its memory budget spent in the costliest way.")
+    @Option(
+            names = "--full-quotas",
+            description = "Founds every co-op with its memory budget spent in the costliest way.")
     private boolean fullQuotas;
 
     BenchPlan plan() {

@@ -38,7 +38,8 @@ public final class CastFounding {
     private void addAccounts(UsedNumbers used) {
         for (int account = 0; account < cast.honestAccounts(); account++) {
             int coop = account < population.people() ? population.coopOf(account) : 0;
-            founding.addAccount(Account.member(keys.apply(account), coop, cast.startingCredits(account)).withUsed(used));
+            founding.addAccount(Account.member(keys.apply(account), coop, cast.startingCredits(account))
+                    .withUsed(used));
         }
     }
 

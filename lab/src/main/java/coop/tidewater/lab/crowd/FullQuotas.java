@@ -51,10 +51,12 @@ public final class FullQuotas {
         IntStream members = IntStream.range(0, Math.min(BUSIEST_ACCOUNTS, population.members()))
                 .flatMap(rank -> IntStream.of(population.sender(rank), population.recipient(rank)));
         IntStream.concat(treasuries, members)
-                .forEach(account -> LongStream.of(spaces).forEach(space -> founding.grant(account, space, Role.MEMBER)));
+                .forEach(
+                        account -> LongStream.of(spaces).forEach(space -> founding.grant(account, space, Role.MEMBER)));
     }
 
     private static UsedNumbers scattered(int ranges) {
-        return UsedNumbers.of(LongStream.rangeClosed(1, ranges).map(i -> i << 57).toArray());
+        return UsedNumbers.of(
+                LongStream.rangeClosed(1, ranges).map(i -> i << 57).toArray());
     }
 }

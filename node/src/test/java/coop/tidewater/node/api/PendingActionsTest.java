@@ -13,11 +13,15 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.mempool.AdmissionPolicy;
 import java.io.IOException;
@@ -94,6 +98,26 @@ class PendingActionsTest {
         assertThat(List.of(first, meanwhile, client.submit(action), client.receipt(action.id())))
                 .allSatisfy(answer -> assertThat(answer.join()).isEqualTo(receipt));
         assertThat(node.submitted).isEmpty();
+    }
+
+    @Test
+    void whoeverIsOverAQuotaIsToldWhichAndForHowLong() throws Exception {
+        var post = new Operation.Publish(ScriptedNode.SQUARE, new byte[Post.MAX_BODY_BYTES]);
+        Action taken = node.sign(0, post);
+        var waiting = client.submit(taken);
+        node.submitted.take();
+        node.order(Stream.generate(() -> node.sign(0, post)).limit(1100).toList());
+
+        Problem passedOver = failureOf(waiting).problem();
+        assertThat(passedOver.code()).as("it was taken, so it is not refused").isEqualTo(Code.OUTCOME_UNKNOWN);
+        assertThat(node.settled.take()).isEqualTo(taken.toItem());
+        Problem refusal = failureOf(client.submit(taken)).problem();
+        assertThat(refusal.code()).isEqualTo(Code.OVER_QUOTA);
+        assertThat(node.submitted).isEmpty();
+        assertThat(List.of(passedOver, refusal)).allSatisfy(problem -> {
+            assertThat(problem.overQuota().map(OverQuota::quota)).contains(Quota.PERSONAL);
+            assertThat(problem.detail()).contains("the account has used up its allowance for posts", "in 65 hours");
+        });
     }
 
     @Test

@@ -1,0 +1,95 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.ledger.Town.COMMONS;
+import static coop.tidewater.ledger.Town.STEWARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.StateSummary;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What one member or steward can make every node keep, with the shipped quotas and a lying node that orders it all. */
+class AbuseTest {
+    private static final long MEMBER = 3;
+    private static final long DAY_MILLIS = 24 * 3600_000L;
+
+    private final Town town = new Town();
+    private Ledger ledger = town.open();
+
+    @Test
+    void aStewardAndItsRecruitsCannotFillTheHeap() {
+        // The steward's co-op has a thousandth of the members.
+        var store = new MemoryStore();
+        Founding founding = Founding.inStore(store, Town.FOUNDED_MILLIS);
+        founding.weigh(Town.COOP, 2000);
+        founding.weigh(0, 2_000_000);
+        ledger = Ledger.open(Town.found(founding, 4, Genesis.Discipline.STANDARD), store);
+        var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
+
+        order(3000, () -> action(STEWARD, enrol));
+        var random = new Random(1);
+        order(20_000, () -> action(random.nextInt(100, 3000), new Operation.CreateSpace("mine", true)));
+        order(20_000, () -> action(STEWARD, enrol));
+
+        StateSummary state = ledger.read(new Query.OfAccount(0)).proof().summary();
+        assertThat(state.accounts().count() + state.spaces().count()).isBetween(3000L, 5000L);
+    }
+
+    @Test
+    void aMemberWhoPostsAllDayWritesAFewMegabytes() {
+        var post = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
+        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
+                .isBetween(8L << 20, 17L << 20);
+
+        town.pass(DAY_MILLIS);
+        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
+                .isBetween(2L << 20, 4L << 20);
+    }
+
+    @Test
+    void aMemberWithoutCreditsCannotFillTheHistoryWithFailures() {
+        var overdraw = new Operation.Transfer(1, Long.MAX_VALUE);
+        assertThat(order(200_000, () -> action(MEMBER, overdraw))).isBetween(60_000L, 150_000L);
+    }
+
+    @Test
+    void scatteredNumbersDoNotMakeARecordLarge() {
+        var numbers = new Random(1).longs(0, 1L << 61).iterator();
+        order(40_000, () -> action(MEMBER, numbers.nextLong(), new Operation.Transfer(1, 1)));
+
+        assertThat(Town.read(ledger, new Query.OfAccount(MEMBER)).orElseThrow().bytes().length)
+                .isLessThan(4096);
+    }
+
+    /** Gives how many took a position. */
+    private long order(int count, Supplier<Action> next) {
+        return LongStream.range(0, count / 1000)
+                .map(_ -> {
+                    List<Action> actions = Stream.generate(next).limit(1000).toList();
+                    return ledger.certify(Town.certified(town.applyUnchecked(ledger, actions)))
+                            .size();
+                })
+                .sum();
+    }
+
+    private Action action(long signer, Operation operation) {
+        return action(signer, town.nextNumber(signer), operation);
+    }
+
+    /** The recruits have the steward's key. */
+    private Action action(long signer, long number, Operation operation) {
+        long keyHolder = signer < Town.MEMBERS ? signer : STEWARD;
+        return town.unsigned(signer, Town.keyOf(keyHolder).publicKey(), number, Action.NO_EXPIRY, operation);
+    }
+}
