@@ -37,7 +37,7 @@ export class Relay {
     const headers = { "content-type": request.headers["content-type"] ?? "" };
     const answering = fetch(this.node + request.url, { method: request.method, headers, body });
     const asked = body && TaggedRequest.read(new Reader(body)).request;
-    const getsThrough = !asked || asked.kind === "read" || (this.conduct.onAction?.(toHex(asked.action)) ?? true);
+    const getsThrough = !asked || !("action" in asked) || (this.conduct.onAction?.(toHex(asked.action)) ?? true);
     const answer = await answering;
     const bytes = new Uint8Array(await answer.arrayBuffer());
     if (!getsThrough) throw new Error("the answer is kept back");

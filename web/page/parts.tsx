@@ -2,7 +2,7 @@
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren, JSX } from "preact";
 import { useEffect, useId, useRef } from "preact/hooks";
-import { type Client, type Entry, pause } from "../src/index.ts";
+import { type AnyEntry, type Client, pause } from "../src/index.ts";
 import { complaint } from "./words.ts";
 
 export const POLL_MILLIS = 1_500;
@@ -162,7 +162,7 @@ export function download(name: string, contents: string | Uint8Array): void {
   Object.assign(document.createElement("a"), { href: URL.createObjectURL(blob), download: name }).click();
 }
 
-export function ReceiptButton({ client, entry }: { client: Client; entry: Entry }) {
+export function ReceiptButton({ client, entry }: { client: Client; entry: AnyEntry }) {
   const { position } = entry.receipt.inclusion;
   const save = () => download(`${position}.receipt`, client.verifier.receiptFile(entry));
   const lacksRosters = entry.receipt.block.header.epoch >= client.verifier.knownRosters;

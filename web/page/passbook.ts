@@ -1,10 +1,10 @@
 import { signal } from "@preact/signals";
 import {
   type Account,
-  creditOf,
+  AnyEntry,
   decode,
-  Entry,
   fromHex,
+  movementsOf,
   queries,
   type Reading,
   statement,
@@ -16,12 +16,12 @@ import type { Shelf } from "./shelf.ts";
 const MAX_STORED_ENTRIES = 500;
 const PAGES_PER_LOOK_BACK = 4;
 
-export const positionOf = (entry: Entry) => entry.receipt.inclusion.position;
+export const positionOf = (entry: AnyEntry) => entry.receipt.inclusion.position;
 
 /** An account's balance and its payments, newest first. Nothing gets in here without its proof. */
 export class Passbook {
   readonly reading = signal<Reading<Account | undefined> | undefined>(undefined);
-  readonly payments = signal<readonly Entry[]>([]);
+  readonly payments = signal<readonly AnyEntry[]>([]);
   /** Payments up to this position may be missing. */
   readonly unsearchedThrough = signal(0n);
 
@@ -30,7 +30,7 @@ export class Passbook {
     private readonly account: bigint,
     private readonly shelf: Shelf,
   ) {
-    this.payments.value = newestFirst(shelf.values().map((hex) => decode(Entry, fromHex(hex))));
+    this.payments.value = newestFirst(shelf.values().map((hex) => decode(AnyEntry, fromHex(hex))));
   }
 
   async refresh(): Promise<void> {
@@ -50,13 +50,11 @@ export class Passbook {
     if (this.unsearchedThrough.value === through) this.unsearchedThrough.value = rest;
   }
 
-  add(entry: Entry): void {
-    const { action, receipt } = entry;
-    const credit = receipt.inclusion.outcome.verdict === "done" ? creditOf(action.operation) : undefined;
-    const isPayment = credit && (!credit.isIssued || credit.recipient === this.account);
+  add(entry: AnyEntry): void {
+    const isPayment = movementsOf(entry).some(({ payer, recipient }) => [payer, recipient].includes(this.account));
     if (!isPayment || this.payments.value.some((each) => positionOf(each) === positionOf(entry))) return;
     this.payments.value = newestFirst([entry, ...this.payments.value]);
-    this.shelf.set(String(positionOf(entry)), toHex(Entry.encode(entry)));
+    this.shelf.set(String(positionOf(entry)), toHex(AnyEntry.encode(entry)));
     for (const old of this.payments.value.slice(MAX_STORED_ENTRIES)) this.shelf.remove(String(positionOf(old)));
   }
 
@@ -72,7 +70,8 @@ export class Passbook {
   }
 }
 
-const newestFirst = (entries: Entry[]) => entries.sort((left, right) => Number(positionOf(right) - positionOf(left)));
+const newestFirst = (entries: AnyEntry[]) =>
+  entries.sort((left, right) => Number(positionOf(right) - positionOf(left)));
 
 /** Any payment in or out changes the balance or uses a number. */
 const activityOf = (account: Account | undefined) =>

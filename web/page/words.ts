@@ -1,5 +1,6 @@
 /** Everything that the protocol can say, in words for members. */
 import {
+  type AnyEntry,
   accountName,
   Malformed,
   NoAnswer,
@@ -35,6 +36,8 @@ export function operationWords(operation: Operation): string {
   switch (operation.kind) {
     case "transfer":
       return `Pay ${credits(operation.amount)} to ${accountName(operation.recipient)}`;
+    case "payBatch":
+      return `Pay ${counted(operation.rows.length, "row")} of the run “${operation.run.name}”`;
     case "enrol":
       return "Enrol a member";
     case "rotateKey":
@@ -68,6 +71,17 @@ export function operationWords(operation: Operation): string {
     case "setFrozen":
       return `${operation.frozen ? "Freeze" : "Unfreeze"} ${accountName(operation.account)}`;
   }
+}
+
+export function entryWords(entry: AnyEntry): { who: string; what: string } {
+  if ("ruling" in entry) return { who: "The network", what: "Rule on nodes that lied" };
+  if ("action" in entry)
+    return { who: `Account ${accountName(entry.action.signer)}`, what: operationWords(entry.action.operation) };
+  const { payer, run, recipient, amount } = entry.payment;
+  return {
+    who: `Account ${accountName(payer)}`,
+    what: `${operationWords({ kind: "transfer", recipient, amount })}, in the run “${run}”`,
+  };
 }
 
 const REFUSALS: Partial<Record<Verdict, string>> = {

@@ -1,6 +1,6 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 import { Seat } from "./blocks.ts";
-import { BlsSignature, hash, Key, Signature, type SigningKey } from "./crypto.ts";
+import { BlsSignature, Hash, hash, included, Key, Path, Signature, type SigningKey } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget } from "./quotas.ts";
 import {
@@ -10,6 +10,7 @@ import {
   type Decoded,
   fixed,
   flag,
+  list,
   octet,
   plusOne,
   record,
@@ -21,6 +22,9 @@ import {
 
 export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
+export const BATCH_ROWS = 256;
+const MAX_RUN_ROWS = 2n ** 22n;
+const MAX_RUN_NAME_BYTES = 100;
 const VERSION = 1;
 
 export const ROLES = ["invited", "member", "moderator", "admin"] as const;
@@ -50,7 +54,21 @@ const postBody = where(
 );
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
 
-export const Operation = union({
+export const RunId = record({
+  name: where(
+    text,
+    (name) => name !== "" && new TextEncoder().encode(name).length <= MAX_RUN_NAME_BYTES,
+    `a run's name must take 1 to ${MAX_RUN_NAME_BYTES} bytes`,
+  ),
+  rows: where(varint, (rows) => rows >= 1n && rows <= MAX_RUN_ROWS, `a run must have 1 to ${MAX_RUN_ROWS} rows`),
+  root: Hash,
+});
+export type RunId = Decoded<typeof RunId>;
+
+export const Rows = list(record({ recipient: varint, amount }));
+export type Row = Decoded<typeof Rows>[number];
+
+const AnyOperation = union({
   transfer: [1, { recipient: varint, amount }],
   enrol: [2, { newKey: NewKey }],
   rotateKey: [3, { newKey: NewKey }],
@@ -67,8 +85,22 @@ export const Operation = union({
   enact: [14, { proposal: varint, change: Change }],
   dismissSteward: [15, { account: varint }],
   setFrozen: [16, { account: varint, frozen: flag }],
+  payBatch: [17, { run: RunId, index: varint, path: Path, rows: Rows }],
 });
-export type Operation = Decoded<typeof Operation>;
+export type Operation = Decoded<typeof AnyOperation>;
+export type PayBatch = Operation & { kind: "payBatch" };
+
+export const Operation = where(
+  AnyOperation,
+  (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
+  "a batch is not the one that its run has in that place",
+);
+
+function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
+  const batches = BigInt(Math.ceil(Number(run.rows) / BATCH_ROWS));
+  const isFull = rows.length === Math.min(BATCH_ROWS, Number(run.rows) - Number(index) * BATCH_ROWS);
+  return isFull && included(Rows.encode(rows), index, batches, path, run.root);
+}
 
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
@@ -134,6 +166,8 @@ export const VERDICTS = [
   "another coop",
   "coop has left",
   "operator account",
+  "run differs",
+  "already paid",
 ] as const;
 export type Verdict = (typeof VERDICTS)[number];
 

@@ -1,10 +1,11 @@
 import { Action } from "./actions.ts";
 import type { Header } from "./blocks.ts";
+import { hash } from "./crypto.ts";
 import { Nodes, type Try, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
-import type { AnyEntry, Receipt } from "./receipts.ts";
+import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./receipts.ts";
 import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
@@ -55,7 +56,7 @@ export class Client {
     const ask = async (link: NodeLink, attempt: Try): Promise<Receipt | ActionClosed> => {
       const request = { kind: attempt.isRepeat ? "repeat" : "submit", action: bytes } as const;
       const [claim] = (await link.ask([request], attempt)) as [Claim];
-      if (claim.reply.kind === "receipt") return this.#receiptOf(action, claim);
+      if (claim.reply.kind === "receipt") return this.#entryOf({ action }, claim).receipt;
       const closed = new ActionClosed(this.#closureOf(action, claim));
       if (closed.how === "expired") return closed;
       // This node may be keeping the receipt back, so others are asked for it.
@@ -66,6 +67,14 @@ export class Client {
     });
     if (result instanceof ActionClosed) throw result;
     return result;
+  }
+
+  /** The receipt of one row of a pay run, for as long as the nodes keep it. */
+  receiptOf(payment: Payment, trying: Trying = {}): Promise<PaymentEntry> {
+    return this.nodes.run(async (link, attempt) => {
+      const [claim] = await link.ask([{ kind: "receipt", id: hash(Payment.encode(payment)) }], attempt);
+      return this.#entryOf({ payment }, claim as Claim);
+    }, trying);
   }
 
   /** Fails with `Outdated` if no node proves an answer younger than `MAX_AGE_MILLIS`. */
@@ -120,11 +129,14 @@ export class Client {
     this.#saw(entry.receipt.block.header);
   }
 
-  #receiptOf(action: Action, { reply, anchor: { header, certificate } }: Claim): Receipt {
+  #entryOf<T extends { action: Action } | { payment: Payment }>(
+    what: T,
+    { reply, anchor: { header, certificate } }: Claim,
+  ): T & { receipt: Receipt } {
     prove(reply.kind === "receipt" && certificate, "signers", "no node signed it");
-    const receipt = { inclusion: reply.inclusion, block: { header, certificate } };
-    this.accept({ action, receipt });
-    return receipt;
+    const entry = { ...what, receipt: { inclusion: reply.inclusion, block: { header, certificate } } };
+    this.accept(entry);
+    return entry;
   }
 
   #closureOf(action: Action, { reply, anchor }: Claim): ActionClosed["how"] {

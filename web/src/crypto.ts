@@ -41,6 +41,23 @@ export function included(
   return used === path.length && equal(reached, root);
 }
 
+/** The RFC 6962 tree over some leaves, of which there must be at least one. */
+export function merkleTree(leaves: readonly Uint8Array[]): { root: Uint8Array; path(index: number): Uint8Array[] } {
+  let level = leaves.map((leaf) => hash(Uint8Array.of(0), leaf));
+  const levels = [level];
+  while (level.length > 1) {
+    const children = level;
+    level = children.flatMap((left, at) => {
+      const right = children[at + 1];
+      return at % 2 === 1 ? [] : [right ? hash(Uint8Array.of(1), left, right) : left];
+    });
+    levels.push(level);
+  }
+  const path = (index: number) =>
+    levels.flatMap((nodes, height) => nodes.slice((index >> height) ^ 1, ((index >> height) ^ 1) + 1));
+  return { root: level[0] as Uint8Array, path };
+}
+
 const PKCS8_SEED_PREFIX = fromHex("302e020100300506032b657004220420");
 
 export class SigningKey {

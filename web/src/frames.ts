@@ -1,5 +1,6 @@
 /** What a client and a node say to each other (PROTOCOL.md, section 7). */
 import { Anchor, EpochChange, Genesis } from "./blocks.ts";
+import { Hash } from "./crypto.ts";
 import { Question, StateProof } from "./queries.ts";
 import { OverQuota } from "./quotas.ts";
 import { Inclusion } from "./receipts.ts";
@@ -7,6 +8,7 @@ import { bytes, choice, type Decoded, optional, record, text, union, varint } fr
 
 export const Request = union({
   submit: [1, { action: bytes }],
+  receipt: [2, { id: Hash }],
   read: [3, { question: Question, minPosition: varint }],
   repeat: [7, { action: bytes }],
 });

@@ -1,10 +1,9 @@
 /** An account's statement, and the feed of all actions (PROTOCOL.md, section 9). Every entry is verified. */
-import { type Action, creditOf } from "./actions.ts";
 import type { Client } from "./client.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { NodeLink } from "./node.ts";
 import { queries } from "./queries.ts";
-import { type AnyEntry, type Entry, entryOf, Receipt } from "./receipts.ts";
+import { type AnyEntry, entryOf, movementsOf, Receipt } from "./receipts.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { decode, fromHex } from "./wire.ts";
@@ -20,7 +19,7 @@ interface EntryJson {
 
 export interface StatementPage {
   /** Newest first. Each is proved; that none is left out is only the node's word. */
-  readonly entries: readonly Entry[];
+  readonly entries: readonly AnyEntry[];
   /** The positions above this one have been searched. Ask through it for the next page. */
   readonly rest: bigint;
 }
@@ -38,17 +37,13 @@ export function statement(
     const page = await link.json<{ entries: EntryJson[]; rest: number }>(path, attempt);
     const rest = BigInt(page.rest);
     prove(after <= rest && (rest < through || after === through), "position", "the statement gets no further");
-    const entries: Entry[] = [];
+    const entries: AnyEntry[] = [];
     for (const json of page.entries) {
       const entry = await verified(client, json, link, attempt.signal);
       const ceiling = entries.at(-1)?.receipt.inclusion.position ?? through + 1n;
       const { position } = entry.receipt.inclusion;
       prove(rest < position && position < ceiling, "position", "the statement repeats itself or is out of order");
-      prove(
-        "action" in entry && concerns(entry.action, account),
-        "action",
-        "the statement holds somebody else's action",
-      );
+      prove(concerns(entry, account), "action", "the statement holds somebody else's action");
       entries.push(entry);
       await pause(0);
     }
@@ -56,11 +51,14 @@ export function statement(
   }, trying);
 }
 
-function concerns({ signer, operation }: Action, account: bigint): boolean {
-  return signer === account || creditOf(operation)?.recipient === account;
+/** A payer sees its batches, which hold their payments. A payee sees only the payment. */
+function concerns(entry: AnyEntry, account: bigint): boolean {
+  if ("action" in entry && entry.action.signer === account) return true;
+  if ("action" in entry && entry.action.operation.kind === "payBatch") return false;
+  return movementsOf(entry).some(({ payer, recipient }) => recipient === account && payer !== account);
 }
 
-/** Every action and ruling after a position, in order, each exactly once, through any number of failing nodes, until stopped. */
+/** Every action, payment and ruling after a position, in order, each exactly once, through any number of failing nodes, until stopped. */
 export async function* feed(
   client: Client,
   after: bigint,

@@ -6,6 +6,7 @@ export {
   Operation,
   type Outcome,
   type Role,
+  type Row,
   signAction,
   type Verdict,
 } from "./actions.ts";
@@ -18,8 +19,9 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
+export { PaymentRun, payRun, RunRefused } from "./pay-run.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
-export { type AnyEntry, Entry, Receipt, type Ruling } from "./receipts.ts";
+export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export { type Check, Unproved } from "./unproved.ts";

@@ -15,7 +15,7 @@ export class Member {
   #nextNumber = 0n;
 
   constructor(
-    private readonly client: Client,
+    readonly client: Client,
     readonly account: bigint,
     readonly key: SigningKey,
   ) {}
@@ -27,11 +27,20 @@ export class Member {
 
   /** Signs without sending. Store the action first, and a crash cannot make you pay twice. */
   async sign(operation: Operation, trying: Trying = {}): Promise<Action> {
+    return this.signAs(await this.takeNumbers(1, trying), operation);
+  }
+
+  /** Gives the first of so many free numbers, which this object will not give again. */
+  async takeNumbers(count: number, trying: Trying = {}): Promise<bigint> {
     // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
     const account = (await this.client.readNewest([queries.account(this.account)], trying))[0]?.value;
     if (!account || !equal(account.key, this.key.publicKey)) throw new Error("this key does not belong to the account");
-    const number = max(this.#nextNumber, nextFreeNumber(account.used));
-    this.#nextNumber = number + 1n;
+    const first = max(this.#nextNumber, nextFreeNumber(account.used));
+    this.#nextNumber = first + BigInt(count);
+    return first;
+  }
+
+  signAs(number: bigint, operation: Operation): Promise<Action> {
     const expiry = this.client.expiryAfter(ACTION_LIFE_MILLIS);
     return signAction(this.client.verifier.network, this.key, { signer: this.account, number, expiry, operation });
   }

@@ -2,9 +2,9 @@
 import type { Header } from "./blocks.ts";
 import { Hash, hash, included, labelledHash, Path } from "./crypto.ts";
 import { Coop } from "./quotas.ts";
-import { Account, Governance, isUsedOrRetired, NumberPage, Post, Space, type WholePost } from "./state.ts";
+import { Account, Governance, isUsedOrRetired, NumberPage, Post, RunRecord, Space, type WholePost } from "./state.ts";
 import { prove } from "./unproved.ts";
-import { bytes, type Codec, type Decoded, decode, equal, list, record, union, varint } from "./wire.ts";
+import { bytes, type Codec, type Decoded, decode, equal, hasBit, list, record, text, union, varint } from "./wire.ts";
 
 const Extent = record({ count: varint, root: Hash });
 export const Summary = record({
@@ -14,6 +14,7 @@ export const Summary = record({
   governance: Extent,
   coops: Extent,
   numberPages: Extent,
+  runs: Extent,
 });
 export type Summary = Decoded<typeof Summary>;
 
@@ -32,6 +33,7 @@ export const Question = union({
   post: [3, { number: varint }],
   newestPost: [4, { number: varint }],
   governance: [5, {}],
+  run: [6, { payer: varint, name: text }],
   coop: [8, { number: varint }],
   number: [9, { account: varint, number: varint }],
 });
@@ -76,6 +78,19 @@ export const queries = {
   coop: (number: bigint): Query<Coop | undefined> => ({
     question: { kind: "coop", number },
     answer: (leaves) => leaves.lookUp("coops", number, Coop),
+  }),
+  /** The records of pay runs form a search tree, and the answer holds all that the search passes. */
+  run: (payer: bigint, name: string): Query<RunRecord | undefined> => ({
+    question: { kind: "run", payer, name },
+    answer(leaves) {
+      const turns = labelledHash("commons/run/1", varint.encode(payer), text.encode(name));
+      let found = leaves.lookUp("runs", 0n, RunRecord);
+      for (let depth = 0; found && (found.payer !== payer || found.id.name !== name); depth++) {
+        const child: bigint = hasBit(turns, depth) ? found.right : found.left;
+        found = child === 0n ? undefined : leaves.lookUp("runs", child, RunRecord);
+      }
+      return found;
+    },
   }),
   /** Whether an account can no longer use one of its action numbers. */
   isSpent: (account: bigint, number: bigint): Query<boolean> => ({

@@ -1,5 +1,5 @@
 /** Receipts, and the files that carry them (PROTOCOL.md, section 5). */
-import { Action, Outcome } from "./actions.ts";
+import { Action, creditOf, Outcome } from "./actions.ts";
 import { CertifiedHeader, EpochChange, Genesis } from "./blocks.ts";
 import { Hash, Path } from "./crypto.ts";
 import { bytes, type Decoded, decode, list, mapped, record, text, union, varint, where } from "./wire.ts";
@@ -17,16 +17,47 @@ export type Entry = Decoded<typeof Entry>;
 export const Ruling = union({ ruling: [2, { height: varint, convicted: list(varint), suspended: list(varint) }] });
 export type Ruling = Decoded<typeof Ruling>;
 
+/** One row of a pay run. It takes a position after its batch, and its id is the hash of this. */
+export const Payment = union({
+  payment: [3, { payer: varint, run: text, row: varint, recipient: varint, amount: varint }],
+});
+export type Payment = Decoded<typeof Payment>;
+
+export type PaymentEntry = { readonly payment: Payment; readonly receipt: Receipt };
+
 /** Whatever takes a position, with its receipt. */
-export type AnyEntry = Entry | { readonly ruling: Ruling; readonly receipt: Receipt };
+export type AnyEntry = Entry | PaymentEntry | { readonly ruling: Ruling; readonly receipt: Receipt };
 
 export function entryOf(transaction: Uint8Array, receipt: Receipt): AnyEntry {
   if (transaction[0] === 2) return { ruling: decode(Ruling, transaction), receipt };
+  if (transaction[0] === 3) return { payment: decode(Payment, transaction), receipt };
   return { action: decode(Action, transaction), receipt };
 }
 
-export const transactionOf = (entry: AnyEntry) =>
-  "ruling" in entry ? Ruling.encode(entry.ruling) : Action.encode(entry.action);
+export function transactionOf(entry: AnyEntry): Uint8Array {
+  if ("ruling" in entry) return Ruling.encode(entry.ruling);
+  return "payment" in entry ? Payment.encode(entry.payment) : Action.encode(entry.action);
+}
+
+export const AnyEntry = mapped(
+  record({ transaction: bytes, receipt: Receipt }),
+  ({ transaction, receipt }) => entryOf(transaction, receipt),
+  (entry) => ({ transaction: transactionOf(entry), receipt: entry.receipt }),
+);
+
+/** The credits that an entry moved: by a transfer, by one payment of a run, or by all those of a batch. Issued credits have no payer. */
+export function movementsOf(
+  entry: AnyEntry,
+): { payer: bigint | undefined; recipient: bigint; amount: bigint; run?: string }[] {
+  if ("payment" in entry) return [entry.payment];
+  if ("ruling" in entry || entry.receipt.inclusion.outcome.verdict !== "done") return [];
+  const { signer: payer, operation } = entry.action;
+  if (operation.kind === "payBatch") return operation.rows.map((row) => ({ payer, ...row, run: operation.run.name }));
+  const credit = creditOf(operation);
+  return credit
+    ? [{ payer: credit.isIssued ? undefined : payer, recipient: credit.recipient, amount: credit.amount }]
+    : [];
+}
 
 export const RECEIPT_FILE_LABEL = "commons/receipt/1";
 
@@ -34,6 +65,5 @@ export const ReceiptFile = record({
   label: where(text, (label) => label === RECEIPT_FILE_LABEL, "it does not begin as a receipt does"),
   genesis: Genesis,
   changes: list(EpochChange),
-  action: mapped(bytes, (wire) => decode(Action, wire), Action.encode),
-  receipt: Receipt,
+  entry: AnyEntry,
 });

@@ -1,9 +1,21 @@
 /** The records that a read can prove (PROTOCOL.md, section 6). */
-import { Change, ROLES, type Role } from "./actions.ts";
+import { Change, ROLES, type Role, RunId } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
 import { Usage } from "./quotas.ts";
-import { type Codec, concat, type Decoded, flag, list, optional, plusOne, record, text, varint } from "./wire.ts";
+import {
+  bytes,
+  type Codec,
+  concat,
+  type Decoded,
+  flag,
+  list,
+  optional,
+  plusOne,
+  record,
+  text,
+  varint,
+} from "./wire.ts";
 
 const stepPairs = list(record({ gap: varint, length: varint }));
 const stretches = list(record({ length: varint, page: varint, bytes: varint }));
@@ -88,6 +100,10 @@ export const Account = record({
   usage: Usage,
 });
 export type Account = Decoded<typeof Account>;
+
+/** A pay run that has begun. `unpaid` has a bit for each batch. */
+export const RunRecord = record({ payer: varint, id: RunId, unpaid: bytes, left: varint, right: varint });
+export type RunRecord = Decoded<typeof RunRecord>;
 
 export const Space = record({
   name: text,

@@ -15,7 +15,7 @@ import {
 } from "./blocks.ts";
 import { BlockKeys, hash, included } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
-import { type AnyEntry, type Entry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
+import { type AnyEntry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
 import { prove } from "./unproved.ts";
 import { concat, decode, equal, fromHex, toHex } from "./wire.ts";
 
@@ -111,8 +111,9 @@ export class Verifier {
   }
 
   /** Everything in the file is checked, known or not, so that a file that passes here passes for a stranger too. */
-  async checkReceiptFile(contents: Uint8Array): Promise<Entry> {
-    const { genesis, changes, action, receipt } = decode(ReceiptFile, contents);
+  async checkReceiptFile(contents: Uint8Array): Promise<AnyEntry> {
+    const { genesis, changes, entry } = decode(ReceiptFile, contents);
+    const { receipt } = entry;
     await this.learnGenesis(genesis);
     const isChain = changes.every((change, epoch) => change.last.header.epoch === BigInt(epoch));
     prove(
@@ -121,19 +122,18 @@ export class Verifier {
       "its lists of nodes do not lead to it",
     );
     for (const change of changes) await this.learnEpoch(change);
-    this.checkReceipt(action, receipt);
-    return { action, receipt };
+    this.checkEntry(entry);
+    return entry;
   }
 
-  receiptFile({ action, receipt }: Entry): Uint8Array {
-    this.checkReceipt(action, receipt);
-    const changes = this.#changes.slice(0, Number(receipt.block.header.epoch));
+  receiptFile(entry: AnyEntry): Uint8Array {
+    this.checkEntry(entry);
+    const changes = this.#changes.slice(0, Number(entry.receipt.block.header.epoch));
     return ReceiptFile.encode({
       label: RECEIPT_FILE_LABEL,
       genesis: this.#genesis as Genesis,
       changes,
-      action,
-      receipt,
+      entry,
     });
   }
 

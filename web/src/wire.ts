@@ -62,6 +62,9 @@ export function mapped<W, T>(codec: Codec<W>, fromWire: (wire: W) => T, toWire: 
   return { read: (reader) => fromWire(codec.read(reader)), encode: (value) => codec.encode(toWire(value)) };
 }
 
+/** Bit 0 is the lowest of the first byte. */
+export const hasBit = (bits: Uint8Array, index: number) => (((bits[index >> 3] ?? 0) >> (index & 7)) & 1) === 1;
+
 export function fixed(length: number): Codec<Uint8Array> {
   const raw: Codec<Uint8Array> = { read: (reader) => reader.take(length), encode: (value) => value };
   return where(raw, (value) => value.length === length, `${length} bytes were expected`);

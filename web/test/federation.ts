@@ -17,8 +17,8 @@ import {
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
 import { type StateProof, type Summary, stateRoot } from "../src/queries.ts";
 import { Coop } from "../src/quotas.ts";
-import { RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";
-import { Account, Governance, NumberPage, Post, Space } from "../src/state.ts";
+import { Payment, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";
+import { Account, Governance, NumberPage, Post, RunRecord, Space } from "../src/state.ts";
 import { concat } from "../src/wire.ts";
 
 export const SEED = new Uint8Array(32).fill(1);
@@ -51,6 +51,12 @@ export function tree(leaves: Uint8Array[], index = 0): { root: Uint8Array; path:
 }
 
 /** Three accounts that have used the numbers 2 to 4 (in a page) and 9, one space, and two posts of which the first is erased. */
+/** The hash of August turns left at the root, where May is, and that of June turns right. */
+const RUNS = [
+  { payer: 1n, id: { name: "May", rows: 300n, root: SEED }, unpaid: Uint8Array.of(), left: 1n, right: 0n },
+  { payer: 1n, id: { name: "August", rows: 300n, root: SEED }, unpaid: Uint8Array.of(2), left: 0n, right: 0n },
+];
+
 function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
   const used = {
     retiredBelow: 1n,
@@ -85,6 +91,7 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     governance: [Governance.encode({ roster, supply: 2n ** 60n + 31n, operators, ...council })],
     coops: [Coop.encode({ budget, usage, heaviest: { account: 1n, quota: "personal", percent: 2n, time: TIME } })],
     numberPages: [NumberPage.encode([{ from: 2n, until: 5n }])],
+    runs: RUNS.map(RunRecord.encode),
   };
 }
 
@@ -134,9 +141,10 @@ export class Federation {
   }
 
   /** The action is the last but one of a block that ends at position 10,000. */
-  receipt(action: Action, outcome: Outcome, { roster = this.roster, actions = 7 } = {}): Receipt {
+  receipt(what: Action | Payment, outcome: Outcome, { roster = this.roster, actions = 7 } = {}): Receipt {
+    const id = "kind" in what ? hash(Payment.encode(what)) : actionId(what);
     const leaves: Uint8Array[] = upTo(actions).map((index) => labelledHash(`another action ${index}`));
-    leaves[actions - 2] = concat(actionId(action), Outcome.encode(outcome));
+    leaves[actions - 2] = concat(id, Outcome.encode(outcome));
     const { root, path } = tree(leaves, actions - 2);
     const header = this.header({
       epoch: roster.epoch,
@@ -146,13 +154,14 @@ export class Federation {
       actionsRoot: root,
     });
     return {
-      inclusion: { actionId: actionId(action), position: 9_999n, outcome, path },
+      inclusion: { actionId: id, position: 9_999n, outcome, path },
       block: this.certify(header, roster),
     };
   }
 
-  file(action: Action, receipt: Receipt, changes: EpochChange[] = [], genesis = this.genesis): Uint8Array {
-    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis, changes, action, receipt });
+  file(what: Action | Payment, receipt: Receipt, changes: EpochChange[] = [], genesis = this.genesis): Uint8Array {
+    const entry = "kind" in what ? { payment: what, receipt } : { action: what, receipt };
+    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis, changes, entry });
   }
 
   proof(lookUps: [keyof Summary, number][], body = ""): StateProof {

@@ -16,8 +16,15 @@ import {
 } from "../src/index.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import type { Coop } from "../src/quotas.ts";
-import { type Account, type Governance, nextFreeNumber, type Space, type WholePost } from "../src/state.ts";
-import { decode, fromHex, record, toHex, varint } from "../src/wire.ts";
+import {
+  type Account,
+  type Governance,
+  nextFreeNumber,
+  type RunRecord,
+  type Space,
+  type WholePost,
+} from "../src/state.ts";
+import { decode, fromHex, hasBit, record, toHex, varint } from "../src/wire.ts";
 
 interface Vector {
   readonly name: string;
@@ -58,7 +65,7 @@ each("receiptFiles", async ({ given }) => {
   return `position ${inclusion.position}: ${inclusion.outcome.verdict}`;
 });
 
-type Found = boolean | Coop | Account | Space | WholePost | Governance | undefined;
+type Found = boolean | Coop | RunRecord | Account | Space | WholePost | Governance | undefined;
 
 each("answers", async ({ given, query, minPosition }) => {
   const verifier = Verifier.of(vectors.network);
@@ -66,19 +73,22 @@ each("answers", async ({ given, query, minPosition }) => {
   await verifier.learnEpoch(decode(EpochChange, fromHex(vectors.epochChange)));
   const { proof, anchor } = decode(record({ proof: StateProof, anchor: Anchor }), fromHex(given));
   const question = decode(Question, fromHex(query));
-  const asked: Query<Found> =
-    question.kind === "governance"
-      ? queries.governance()
-      : question.kind === "number"
-        ? queries.isSpent(question.account, question.number)
-        : queries[question.kind](question.number);
-  return summary(verifier.checkAnswer(asked, proof, anchor, BigInt(minPosition)).value);
+  return summary(verifier.checkAnswer(queryOf(question), proof, anchor, BigInt(minPosition)).value);
 });
+
+function queryOf(question: Query<Found>["question"]): Query<Found> {
+  if (question.kind === "governance") return queries.governance();
+  if (question.kind === "number") return queries.isSpent(question.account, question.number);
+  if (question.kind === "run") return queries.run(question.payer, question.name);
+  return queries[question.kind](question.number);
+}
 
 function summary(value: Found): string {
   if (typeof value === "boolean") return value ? "spent" : "free";
   if (!value) return "none";
   if ("budget" in value) return `weight ${value.budget.weight}, ${value.usage.memory} of ${value.budget.memory} bytes`;
+  if ("unpaid" in value)
+    return `${value.id.name}, unpaid batches [${[0, 1].filter((batch) => hasBit(value.unpaid, batch))}]`;
   if ("balance" in value) return `balance ${value.balance}, next number ${nextFreeNumber(value.used)}`;
   if ("name" in value) return `${value.name}, ${value.members} members`;
   if ("supply" in value) return `supply ${value.supply}`;

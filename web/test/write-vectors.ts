@@ -3,8 +3,9 @@ import { writeFileSync } from "node:fs";
 import { Action, actionId, type Operation, VERDICTS } from "../src/actions.ts";
 import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
+import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
-import type { Receipt } from "../src/receipts.ts";
+import type { Payment, Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, SEED, utf8 } from "./federation.ts";
 
@@ -12,6 +13,11 @@ const REJECTED = "rejected";
 const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
 const successors = rosterOf(1n, [2, 3, 7, 8, 9]);
 const change = coops.handOver(successors);
+
+const WAGES = new PaymentRun(
+  "Lo\u0308hne",
+  Array.from({ length: 515 }, (_, row) => ({ recipient: BigInt(row + 1), amount: BigInt(2 * row + 2) })),
+);
 
 const vector = (name: string, given: string | Uint8Array, result = REJECTED) => ({
   name,
@@ -36,6 +42,7 @@ async function actions() {
     { kind: "propose", change: { kind: "issue", recipient: 9n, amount: 500n } },
     { kind: "approve", proposal: 1n, change: { kind: "setFrozen", account: 9n, frozen: true } },
     { kind: "enact", proposal: 1n, change: { kind: "issue", recipient: 9n, amount: 300n } },
+    WAGES.batch(2),
     { kind: "dismissSteward", account: 9n },
     { kind: "setFrozen", account: 9n, frozen: true },
   ];
@@ -53,6 +60,10 @@ async function actions() {
     vector("a name that is not UTF-8", withOperation("0403eda08001")),
     vector("a name of 101 bytes", withOperation(`0465${"41".repeat(101)}01`)),
     vector("the role of being invited", withOperation("08020900")),
+    vector(
+      "a batch with a changed amount",
+      toHex(Action.encode(await coops.sign(WAGES.batch(2)))).replace("83048608", "83048708"),
+    ),
     vector("an empty post", withOperation("090200")),
   ];
 }
@@ -69,11 +80,15 @@ async function receiptFiles() {
   const included = (changes: Partial<Receipt["inclusion"]>, base = good) =>
     coops.file(action, { ...base, inclusion: { ...base.inclusion, ...changes } });
   const headed = (block: Receipt["block"]) => coops.file(action, { ...good, block });
+  const paid = coops.receipt(WAGES.payment(7n, 300), done);
+  const paymentFile = (payment: Payment) => coops.file(payment, paid);
   const certified = (changes: Partial<Certificate>) => headed({ header, certificate: { ...certificate, ...changes } });
   return [
     vector("done", coops.file(action, good), "position 9999: done"),
     vector("refused", coops.file(action, refused), "position 9999: insufficient funds"),
     vector("of the next epoch", coops.file(action, later, [change]), "position 9999: done"),
+    vector("one payment of a run", paymentFile(WAGES.payment(7n, 300)), "position 9999: done"),
+    vector("a payment of another row", paymentFile(WAGES.payment(7n, 301))),
     vector("another action", coops.file(larger, good)),
     vector("a refusal turned to done", included({ outcome: done }, refused)),
     vector("another position", included({ position: 9_998n })),
@@ -115,6 +130,7 @@ function answers() {
     ["accounts", 1],
     ["numberPages", 0],
   ]);
+  const firstRun = coops.proof([["runs", 0]]);
   const words = "The beans are up";
   return [
     answer("an account", second, proof, balance, at({}), 100),
@@ -145,6 +161,18 @@ function answers() {
     answer("a used number in a page", queries.isSpent(1n, 4n), paged, "spent"),
     answer("a free number in a page", queries.isSpent(1n, 5n), paged, "free"),
     answer("a page left out", queries.isSpent(1n, 4n), proof),
+    answer("a run that is finished", queries.run(1n, "May"), firstRun, "May, unpaid batches []"),
+    answer(
+      "a run below another",
+      queries.run(1n, "August"),
+      coops.proof([
+        ["runs", 0],
+        ["runs", 1],
+      ]),
+      "August, unpaid batches [1]",
+    ),
+    answer("no such run", queries.run(1n, "June"), firstRun, "none"),
+    answer("a run denied", queries.run(1n, "August"), firstRun),
     answer("at the genesis", second, proof, balance, { header: genesisHeader(coops.genesis), certificate: undefined }),
     answer(
       "in the next epoch",

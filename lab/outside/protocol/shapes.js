@@ -86,7 +86,7 @@ export const body = (r) => ({
 const extent = (r) => ({ count: r.varint(), root: r.hex() });
 
 const stateProof = (r) => ({
-  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r), coops: extent(r), numberPages: extent(r) })),
+  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r), coops: extent(r), numberPages: extent(r), runs: extent(r) })),
   leaves: r.list(() => ({ record: r.bytes(), path: r.list(hash) })),
   body: r.bytes(),
 });

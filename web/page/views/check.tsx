@@ -1,7 +1,7 @@
 import { useSignal } from "@preact/signals";
-import { accountName, type Entry, signerIndices, toHex, Verifier } from "../../src/index.ts";
+import { type AnyEntry, signerIndices, toHex, Verifier } from "../../src/index.ts";
 import { Card, Field, FileDrop, Form } from "../parts.tsx";
-import { figure, operationWords, receiptFault, refusal, when } from "../words.ts";
+import { entryWords, figure, receiptFault, refusal, when } from "../words.ts";
 
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
 
@@ -32,7 +32,7 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
 }
 
 function Checker({ verifier }: { verifier: Verifier }) {
-  const result = useSignal<Entry | string | undefined>(undefined);
+  const result = useSignal<AnyEntry | string | undefined>(undefined);
   const check = async (file: File) => {
     result.value = undefined;
     const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
@@ -57,7 +57,9 @@ function Checker({ verifier }: { verifier: Verifier }) {
   );
 }
 
-function Finding({ verifier, entry: { action, receipt } }: { verifier: Verifier; entry: Entry }) {
+function Finding({ verifier, entry }: { verifier: Verifier; entry: AnyEntry }) {
+  const { receipt } = entry;
+  const { who, what } = entryWords(entry);
   const { header, certificate } = receipt.block;
   const { outcome, position } = receipt.inclusion;
   const isDone = outcome.verdict === "done";
@@ -66,9 +68,9 @@ function Finding({ verifier, entry: { action, receipt } }: { verifier: Verifier;
       {isDone ? <h3 class="good">Valid: this was done</h3> : <h3 class="bad">This was refused, and did not happen</h3>}
       <dl>
         <dt>Who</dt>
-        <dd>Account {accountName(action.signer)}</dd>
+        <dd>{who}</dd>
         <dt>What</dt>
-        <dd>{operationWords(action.operation)}</dd>
+        <dd>{what}</dd>
         {!isDone && (
           <>
             <dt>Why not</dt>

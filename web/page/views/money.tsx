@@ -1,10 +1,10 @@
 import { useSignal } from "@preact/signals";
 import {
+  type AnyEntry,
   accountName,
-  creditOf,
-  type Entry,
   equal,
   MAX_AGE_MILLIS,
+  movementsOf,
   type Operation,
   parseAccountName,
   parseKeyCode,
@@ -147,14 +147,18 @@ function Statement({ session }: { session: Session }) {
   );
 }
 
-function Payment({ session, entry }: { session: Session; entry: Entry }) {
-  const { recipient = 0n, amount = 0n, isIssued } = creditOf(entry.action.operation) ?? {};
-  const isOut = !isIssued && entry.action.signer === session.account;
-  const source = isIssued ? "Issued by the co-ops" : `From ${accountName(entry.action.signer)}`;
+function Payment({ session, entry }: { session: Session; entry: AnyEntry }) {
+  const movements = movementsOf(entry);
+  const { payer, recipient, run } = movements[0] as (typeof movements)[number];
+  const isOut = payer === session.account;
+  const amount = movements.reduce((sum, each) => sum + each.amount, 0n);
+  const recipients = movements.length === 1 ? accountName(recipient) : `${movements.length} accounts`;
+  const source = payer === undefined ? "Issued by the co-ops" : `From ${accountName(payer)}`;
   return (
     <li>
       <span class="grow">
-        {isOut ? `To ${accountName(recipient)}` : source}
+        {isOut ? `To ${recipients}` : source}
+        {run && <small>{run}</small>}
         <small>{when(entry.receipt.block.header.time)}</small>
       </span>
       <strong class={isOut ? "" : "good"}>

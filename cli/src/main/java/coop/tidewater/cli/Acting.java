@@ -1,7 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.EnrolSheet;
+import coop.tidewater.cli.sheet.PaySheet;
 import coop.tidewater.cli.sheet.Sheet;
-import coop.tidewater.cli.sheet.SheetRun;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PendingFile;
@@ -70,7 +71,12 @@ final class Acting {
         }
         Wallet.Key key = wallet().key(signer);
         try (Session session = sending.online().openToSign(Patience.BULK)) {
-            new SheetRun(sending.online().home(), session, key, sheet).perform(run.wishFor(sheet));
+            Home home = sending.online().home();
+            if (sheet.isOfPayments()) {
+                new PaySheet(home, session, key, sheet, run.wishFor(sheet)).perform();
+            } else {
+                new EnrolSheet(home, session, key, sheet, run.wishFor(sheet)).perform();
+            }
         }
     }
 

@@ -159,7 +159,7 @@ final class MemberCommands {
                 CertifiedHeader block = whole.receipt().block();
                 return "%s\nIt is in block %d of %s, which %d of %d nodes signed."
                         .formatted(
-                                Words.of(whole.action(), whole.receipt()),
+                                Words.of(whole.transaction(), whole.receipt()),
                                 block.header().height(),
                                 Words.time(block.header().timeMillis()),
                                 block.certificate().signers().cardinality(),

@@ -7,11 +7,14 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,23 +38,39 @@ final class ReceiptCommand implements Task {
     @Override
     public void perform() throws IOException {
         String name = Sheet.isNamedBy(run) ? String.valueOf(Path.of(run).getFileName()) : run;
+        RunFolder folder = RunFolder.of(online.home().wallet(), name);
+        try (Session session = online.open()) {
+            LedgerClient client = session.client();
+            // Any read brings the chain of rosters, which the file includes.
+            client.readNewest(new Query.OfGovernance()).join();
+            Optional<ReceiptFile> ofRow = folder.paymentAt(position).flatMap(payment -> fetch(client, payment));
+            ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folder);
+            file.verify(client.verifier().network());
+            WholeFile.write(out, file.bytes());
+            online.home()
+                    .say(Words.of(file.transaction(), file.receipt()) + "\nThe receipt is verified, and saved in "
+                            + out);
+        }
+    }
+
+    private static Optional<ReceiptFile> fetch(LedgerClient client, Payment payment) {
+        return client.receipt(payment.id())
+                .handle((receipt, _) -> Optional.ofNullable(receipt).map(found -> client.fileOf(payment, found)))
+                .join();
+    }
+
+    /** For a payment whose own receipt the nodes no longer keep, this is its batch's, which proves it too. */
+    private ReceiptFile fromLog(LedgerClient client, RunFolder folder) throws IOException {
         var found = new ArrayList<ReceiptLog.Entry>();
-        ReceiptLog.read(RunFolder.of(online.home().wallet(), name).receiptsFile(), entry -> {
-            if (entry.receipt().position() == position) {
+        ReceiptLog.read(folder.receiptsFile(), entry -> {
+            long place = position - entry.receipt().position();
+            if (place >= 0 && place <= entry.action().operation().payments()) {
                 found.add(entry);
             }
         });
         if (found.isEmpty()) {
-            throw new CommandException("the run \"" + name + "\" has no receipt for position " + position);
+            throw new CommandException("the run \"" + run + "\" has no receipt for position " + position);
         }
-        ReceiptLog.Entry entry = found.getFirst();
-        try (Session session = online.open()) {
-            // Any read brings the chain of rosters, which the file includes.
-            session.client().readNewest(new Query.OfGovernance()).join();
-            ReceiptFile file = session.client().fileOf(entry.action(), entry.receipt());
-            file.verify(session.client().verifier().network());
-            WholeFile.write(out, file.bytes());
-        }
-        online.home().say(Words.of(entry.action(), entry.receipt()) + "\nThe receipt is verified, and saved in " + out);
+        return client.fileOf(found.getFirst().action(), found.getFirst().receipt());
     }
 }

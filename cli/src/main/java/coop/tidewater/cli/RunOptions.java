@@ -1,7 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.RunWish;
 import coop.tidewater.cli.sheet.Sheet;
-import coop.tidewater.cli.sheet.SheetRun;
 import coop.tidewater.cli.user.CommandException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,9 +18,8 @@ final class RunOptions {
     @Option(names = "--as-well", description = "Begin the run though another is unfinished.")
     private boolean asWell;
 
-    SheetRun.Wish wishFor(Sheet sheet) {
-        return new SheetRun.Wish(
-                name == null ? String.valueOf(sheet.file().getFileName()) : name, name != null, asWell);
+    RunWish wishFor(Sheet sheet) {
+        return new RunWish(name == null ? String.valueOf(sheet.file().getFileName()) : name, name != null, asWell);
     }
 
     /** Somebody who names a single payment would expect the name to keep it from being made twice. */

@@ -6,9 +6,9 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
-import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Transaction;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "statement",
         description = {
             "Print as CSV what an account signed or was paid by, newest first.",
-            "Each line is verified, but a node could leave one out. Credits that the operators issue are not listed."
+            "Each line is verified, but a node could leave one out."
         })
 final class StatementCommand implements Task {
     @Mixin
@@ -49,7 +49,12 @@ final class StatementCommand implements Task {
                     .balance();
             long first = Math.max(after, 0);
             say(List.of("position", "time", "from", "to", "change", "what", "result", "balance"));
-            statement.read(first, newest.position(), entry -> sayLine(account, entry));
+            statement.read(
+                    first,
+                    newest.position(),
+                    entry -> entry.lines()
+                            .forEach(line -> sayLine(
+                                    account, line, entry.receipt().block().header())));
             if (balance != 0) {
                 String left = Long.toString(balance);
                 say(List.of(Long.toString(first), "", "", "", left, "brought forward", "", left));
@@ -58,21 +63,20 @@ final class StatementCommand implements Task {
     }
 
     /** No cell begins with someone else's text, so none can be a spreadsheet's formula. */
-    private void sayLine(long account, Statement.Entry entry) {
-        Action action = entry.action();
-        Receipt receipt = entry.receipt();
-        long change = entry.changeOf(account);
+    private void sayLine(long account, Statement.Line line, BlockHeader block) {
+        Transaction transaction = line.transaction();
+        long change = line.changeOf(account);
         say(List.of(
-                Long.toString(receipt.position()),
-                Words.time(receipt.block().header().timeMillis()),
-                AccountName.of(action.signer()),
-                action.operation()
+                Long.toString(line.position()),
+                Words.time(block.timeMillis()),
+                AccountName.of(transaction.actor().orElseThrow()),
+                transaction
                         .credit()
                         .map(credit -> AccountName.of(credit.recipient()))
                         .orElse(""),
                 Long.toString(change),
-                Words.of(action.operation()),
-                Words.of(receipt.outcome()),
+                Words.of(transaction),
+                Words.of(line.outcome()),
                 Long.toString(balance)));
         balance -= change;
         if (balance < 0) {

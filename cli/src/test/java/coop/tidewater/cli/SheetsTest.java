@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.cli.sheet.RunFolder;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -12,11 +13,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +56,7 @@ class SheetsTest {
         assertThat(refusalOf("account,credits\n1-95,5\n" + AccountName.of(1042) + ",5"))
                 .contains("line 3: there is no account");
         assertThat(refusalOf("account,credits\n1-95,600\n1-95,400\n1-95,1"))
-                .contains("line 4: the 1,000 credits of alice run out");
+                .contains("line 4: the credits of alice run out");
         assertThat(refusalOf("account,credits\n")).contains("has no rows");
         assertThat(network.succeeds("balance bob")).contains("1,000 credits");
     }
@@ -74,12 +77,16 @@ class SheetsTest {
         // The funds are spent by now, and the receipts torn, yet the rerun finds the same answers.
         byte[] receipts = Files.readAllBytes(run.receiptsFile());
         Files.write(run.receiptsFile(), Arrays.copyOf(receipts, receipts.length / 3));
-        assertThat(network.fails("pay @may.csv --as alice")).contains("has 0 of 2 rows done", "2 of 2 rows done");
+        Files.delete(run.resultsFile());
+        assertThat(network.succeeds("pay @may.csv --as alice")).contains("begun before, and has 2 of 2 rows done");
         assertThat(run.resultsFile()).hasContent(results);
         assertThat(network.succeeds("balance bob")).contains("2,000 credits");
 
-        network.succeeds("receipt @may.csv 1 @first.receipt");
-        assertThat(network.succeeds("verify @first.receipt")).contains("Valid. Position 1: 0-98 pays");
+        network.succeeds("receipt @may.csv 3 @second.receipt");
+        assertThat(network.succeeds("verify @second.receipt"))
+                .contains("Valid. Position 3: 0-98 pays 400 credits to 1-95, as row 2 of the run \"may.csv\": done.");
+        assertThat(network.succeeds("statement bob")).contains("as row 2 of", "done,2000", "as row 1 of", "done,1600");
+        assertThat(network.succeeds("statement alice")).contains(",1-95,-400,", ",1-95,-600,");
 
         write("may.csv", rows.replace("400", "399"));
         assertThat(network.fails("pay @may.csv --as alice")).contains("with other rows");
@@ -91,6 +98,50 @@ class SheetsTest {
     }
 
     @Test
+    void aFileMayBeAsAnySpreadsheetWritesIt() throws IOException {
+        write("de.csv", "\uFEFF\"Account\";\"Credits\";\"Note\"\r\n1-95;1;Müller, Bob\r\n;;\r\n");
+        Files.writeString(
+                network.folder.resolve("tabs.csv"),
+                "\uFEFFaccount\tcredits\r\n1-95\t20\r\n",
+                StandardCharsets.UTF_16LE);
+        Files.writeString(
+                network.folder.resolve("old.csv"),
+                "account,credits,note\r1-95,300,Müller; Bob\r",
+                StandardCharsets.ISO_8859_1);
+        List.of("de", "tabs", "old").forEach(name -> network.succeeds("pay @" + name + ".csv --as alice"));
+
+        assertThat(refusalOf("account;credits\n1-95;2,50\n1-95;1.000\n1-95,5"))
+                .contains("line 2:", "line 3:", "line 4:");
+        assertThat(network.succeeds("balance bob")).contains("1,321 credits");
+    }
+
+    @Test
+    void twoTreasurersOnTwoMachinesPayARunOnce() throws Exception {
+        int rows = 900;
+        write("wages.csv", "account,credits\n" + "1-95,1\n".repeat(rows));
+        Terminal terminal = copyWalletTo("other");
+        CompletableFuture<Terminal.Result> other =
+                CompletableFuture.supplyAsync(() -> terminal.run("other", "pay @wages.csv --as alice"));
+
+        assertThat(List.of(terminal.run("net", "pay @wages.csv --as alice"), other.join()))
+                .allMatch(result -> result.output().contains("900 of 900 rows done"))
+                .anyMatch(result -> result.exitCode() == 0);
+        assertThat(network.succeeds("balance bob")).contains("1,900 credits");
+        assertThat(network.folder.resolve("other/runs/wages.csv/results.csv"))
+                .hasSameTextualContentAs(
+                        RunFolder.of(network.wallet(), "wages.csv").resultsFile());
+    }
+
+    /** Only the network and Alice's key. */
+    private Terminal copyWalletTo(String name) throws IOException {
+        var other = new Wallet(network.folder.resolve(name));
+        other.save(network.wallet().network());
+        Wallet.Key alice = network.wallet().key("alice");
+        other.link(alice, alice.account().orElseThrow());
+        return new Terminal(network.folder);
+    }
+
+    @Test
     void aMonthlyJobIsToldThatItPaidNobodyUntilItNamesANewRun() throws IOException {
         write("wages.csv", "account,credits\n1-95,10");
         network.succeeds("pay @wages.csv --as alice");
@@ -99,29 +150,34 @@ class SheetsTest {
         network.succeeds("pay @wages.csv --as alice --run wages,June");
         assertThat(network.fails("pay @wages.csv --as alice --run wages,June")).contains("finished already");
         assertThat(network.fails("pay @wages.csv --as alice --run ../keys")).contains("no slash");
-        network.succeeds("receipt wages,June 2 @june.receipt");
+        network.succeeds("receipt wages,June 4 @june.receipt");
         assertThat(network.succeeds("balance bob")).contains("1,020 credits");
     }
 
     @Test
     void aRunThatIsKilledTwicePaysEachRowOnce() throws Exception {
-        int rows = 8_000;
+        int rows = 90_000;
         network.succeeds("roster issue alice 99000 --as operator0");
         network.succeeds("roster approve 0 --as operator1");
         network.succeeds("roster approve 0 --as operator2");
         network.succeeds("roster enact 0 --as operator0");
         write("big.csv", "account,credits\n" + "1-95,1\n".repeat(rows));
 
-        killOnceReceiptsExceed(100_000);
+        killOnceReceiptsExceed(1);
         write("other.csv", "account,credits\n1-95,1");
         assertThat(network.fails("pay @other.csv --as alice")).contains("\"big.csv\" is unfinished");
         network.succeeds("pay carol 7 --as alice");
-        killOnceReceiptsExceed(2_000_000);
+        killOnceReceiptsExceed(100_000);
 
-        assertThat(network.succeeds("pay @big.csv --as alice --timeout 300"))
-                .contains("begun before", "8,000 of 8,000 rows done");
-        assertThat(network.succeeds("balance bob")).contains("9,000 credits");
-        assertThat(network.succeeds("balance alice")).contains("91,993 credits");
+        Terminal.Result elsewhere = copyWalletTo("other").run("other", "pay @big.csv --as alice --timeout 300");
+        assertThat(elsewhere.output()).contains("begun before", "90,000 of 90,000 rows done");
+        assertThat(Files.readAllLines(network.folder.resolve("other/runs/big.csv/results.csv")).stream()
+                        .map(line -> line.split(",", -1)[4])
+                        .distinct())
+                .as("a position for each row")
+                .hasSize(1 + rows);
+        assertThat(network.succeeds("balance bob")).contains("91,000 credits");
+        assertThat(network.succeeds("balance alice")).contains("9,993 credits");
     }
 
     private void killOnceReceiptsExceed(long bytes) throws Exception {

@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.client.failover.Failover.Kind;
 import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -155,8 +156,8 @@ public final class LedgerClient implements AutoCloseable {
     }
 
     /** All that is needed to check, offline, a receipt that this client has given. */
-    public ReceiptFile fileOf(Action action, Receipt receipt) {
-        return new ReceiptFile(verifier.lineage(receipt.block().header().epoch()), action, receipt);
+    public ReceiptFile fileOf(Transaction transaction, Receipt receipt) {
+        return new ReceiptFile(verifier.lineage(receipt.block().header().epoch()), transaction, receipt);
     }
 
     /** All that is needed to check, offline, that the convicted node lied. */

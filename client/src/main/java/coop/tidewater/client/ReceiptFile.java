@@ -2,15 +2,16 @@ package coop.tidewater.client;
 
 import static coop.tidewater.protocol.proof.UnprovedException.check;
 
-import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
-/** A receipt with its action and the chain of rosters: anyone who knows the network's id can check it, offline, for ever. */
-public record ReceiptFile(RosterChain lineage, Action action, Receipt receipt) {
+/** A receipt with its action or payment, and the chain of rosters: anyone who knows the network's id can check it, offline, for ever. */
+public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt receipt) {
     private static final String MAGIC = "commons/receipt/1";
 
     /**
@@ -20,7 +21,9 @@ public record ReceiptFile(RosterChain lineage, Action action, Receipt receipt) {
      */
     public Roster verify(Hash network) {
         Roster roster = lineage.verify(network);
-        check(receipt.actionId().equals(action.id()), "the receipt is for another action than the one in the file");
+        check(
+                receipt.actionId().equals(transaction.id()),
+                "the receipt is for another action than the one in the file");
         check(
                 receipt.inclusion().isIn(receipt.block().header()),
                 "the action, position and outcome are not in the block");
@@ -32,12 +35,14 @@ public record ReceiptFile(RosterChain lineage, Action action, Receipt receipt) {
 
     public static ReceiptFile fromBytes(byte[] bytes) {
         return Decoder.whole(
-                bytes, in -> new ReceiptFile(RosterChain.decode(MAGIC, in), Action.decode(in), Receipt.decode(in)));
+                bytes,
+                in -> new ReceiptFile(
+                        RosterChain.decode(MAGIC, in), Transaction.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in)));
     }
 
     public byte[] bytes() {
         Encoder out = lineage.encode(MAGIC);
-        action.encode(out);
+        out.bytes(transaction.bytes());
         receipt.encode(out);
         return out.toBytes();
     }

@@ -3,8 +3,12 @@ package coop.tidewater.client;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -21,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,14 +39,30 @@ public final class Statement implements AutoCloseable {
     private static final int MAX_PAGE_BYTES = 8 << 20;
     private static final JsonMapper JSON = new JsonMapper();
 
-    public record Entry(Action action, Receipt receipt) {
+    public record Entry(Transaction transaction, Receipt receipt) {
+        /** Newest first. A batch that was paid is shown as its payments, which its receipt proves. */
+        public List<Line> lines() {
+            List<Payment> payments = transaction instanceof Action action
+                    ? new BlockBody.Entry(action, receipt.outcome()).payments()
+                    : List.of();
+            if (payments.isEmpty()) {
+                return List.of(new Line(receipt.position(), transaction, receipt.outcome()));
+            }
+            return IntStream.range(0, payments.size())
+                    .mapToObj(place -> new Line(receipt.position() + 1 + place, payments.get(place), Outcome.DONE))
+                    .toList()
+                    .reversed();
+        }
+    }
+
+    public record Line(long position, Transaction transaction, Outcome outcome) {
         /** What it added to the account's balance. */
         public long changeOf(long account) {
-            return action.operation()
+            return transaction
                     .credit()
-                    .filter(_ -> receipt.outcome().succeeded())
+                    .filter(_ -> outcome.succeeded())
                     .map(credit -> (credit.recipient() == account ? credit.amount() : 0)
-                            - (action.signer() == account && !credit.isIssued() ? credit.amount() : 0))
+                            - (transaction.isBy(account) && !credit.isIssued() ? credit.amount() : 0))
                     .orElse(0L);
         }
     }
@@ -121,26 +142,18 @@ public final class Statement implements AutoCloseable {
         var entries = new ArrayList<Entry>();
         long highest = through;
         for (JsonNode json : page.path("entries")) {
-            Action action =
-                    Action.of(HexFormat.of().parseHex(json.path("action").asString()));
+            Transaction transaction =
+                    Transaction.of(HexFormat.of().parseHex(json.path("action").asString()));
             Receipt receipt =
                     Decoder.whole(HexFormat.of().parseHex(json.path("proof").asString()), Receipt::decode);
             require(rest < receipt.position() && receipt.position() <= highest, "the positions do not fall");
-            require(concernsAccount(action), "an entry is another account's");
-            Checks.receipt(action.id(), new Response.Receipted(receipt));
+            require(transaction.concerns(account, receipt.outcome()), "an entry is another account's");
+            Checks.receipt(transaction.id(), new Response.Receipted(receipt));
             require(client.verifier().verified(receipt.block()).isPresent(), "a block's certificate does not hold");
-            entries.add(new Entry(action, receipt));
+            entries.add(new Entry(transaction, receipt));
             highest = receipt.position() - 1;
         }
         return new Page(entries, rest);
-    }
-
-    private boolean concernsAccount(Action action) {
-        return action.signer() == account
-                || action.operation()
-                        .credit()
-                        .filter(credit -> credit.recipient() == account)
-                        .isPresent();
     }
 
     @Override

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -24,6 +25,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.wire.Decoder;
@@ -34,6 +36,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -126,6 +129,13 @@ class SharedVectorsTest {
     private static Operation operationCalled(String name) {
         return switch (name) {
             case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE);
+            case "payBatch" ->
+                new PaymentRun(
+                                "Lo\u0308hne",
+                                IntStream.rangeClosed(1, 515)
+                                        .mapToObj(row -> new Operation.Transfer(row, 2L * row))
+                                        .toList())
+                        .batch(2);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "rotateKey" -> new Operation.RotateKey(NewKey.forRotation(KEY, 7));
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
@@ -159,6 +169,9 @@ class SharedVectorsTest {
                                 coop.budget().memory().bytes());
             case Space space -> space.name() + ", " + space.members() + " members";
             case WholePost post -> post.post().isErased() ? "erased" : new String(post.body(), UTF_8);
+            case RunRecord run ->
+                run.id().name() + ", unpaid batches "
+                        + run.unpaid().stream().boxed().toList();
             case Governance governance -> "supply " + governance.supply();
             default -> throw new AssertionError(value);
         };

@@ -9,7 +9,6 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.quota.Usage;
@@ -146,7 +145,8 @@ public final class Founding implements AutoCloseable {
                 posts.finish(),
                 write(Table.GOVERNANCE, 1, only -> governance.bytes()),
                 write(Table.COOPS, founded.size(), coop -> founded.get(coop).bytes()),
-                new StateSummary.Extent(0, Merkle.EMPTY_ROOT));
+                StateSummary.Extent.EMPTY,
+                StateSummary.Extent.EMPTY);
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;

@@ -10,11 +10,13 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,7 @@ final class NaiveState implements Records {
     final List<Space> spaceList = new ArrayList<>();
     final List<Coop> coopList = new ArrayList<>();
     final List<NumberPage> pageList = new ArrayList<>();
+    final List<RunRecord> runList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
     private Governance governance;
@@ -40,6 +43,7 @@ final class NaiveState implements Records {
         readAll(ledger, Query.OfPost::new).forEach(whole -> posts().add(whole.post(), whole.body()));
         readAll(ledger, Query.OfCoop::new).forEach(coopList::add);
         readPages(ledger);
+        readRuns(ledger);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
     }
 
@@ -65,6 +69,24 @@ final class NaiveState implements Records {
         pageList.addAll(pages.values());
     }
 
+    /** Nor can runs, so this notes the records that the search for each possible run passes. */
+    private void readRuns(Ledger ledger) {
+        var runs = new TreeMap<Long, RunRecord>();
+        for (int payer = 0; payer < accountList.size(); payer++) {
+            for (String name : RandomHistory.RUN_NAMES) {
+                var passed = new ArrayDeque<>(
+                        ledger.read(new Query.OfRun(payer, name)).proof().leaves());
+                var _ = RunRecord.search(
+                        payer,
+                        name,
+                        number -> Optional.ofNullable(passed.poll())
+                                .map(leaf -> runs.computeIfAbsent(
+                                        number, _ -> Decoder.whole(leaf.record(), RunRecord::decode))));
+            }
+        }
+        runList.addAll(runs.values());
+    }
+
     private static <T> Stream<T> readAll(Ledger ledger, LongFunction<Query<T>> query) {
         return LongStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> Town.read(ledger, query.apply(number)))
@@ -79,7 +101,8 @@ final class NaiveState implements Records {
                         extent(postList),
                         extent(List.of(governance)),
                         extent(coopList),
-                        extent(pageList))
+                        extent(pageList),
+                        extent(runList))
                 .root();
     }
 
@@ -107,6 +130,11 @@ final class NaiveState implements Records {
     @Override
     public Array<NumberPage> numberPages() {
         return new ListArray<>(pageList);
+    }
+
+    @Override
+    public Array<RunRecord> runs() {
+        return new ListArray<>(runList);
     }
 
     @Override

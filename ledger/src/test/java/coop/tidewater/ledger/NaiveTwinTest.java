@@ -92,15 +92,14 @@ class NaiveTwinTest {
             RandomHistory.Step step = history.step(height);
             Hash folded = root;
             root = step.stateRoot();
-            for (BlockBody.Entry entry : step.entries()) {
-                Receipt receipt = ledger.receipt(entry.action().id()).orElseThrow();
+            List<BlockBody.Leaf> leaves = new BlockBody(List.of(), step.entries()).leaves();
+            for (BlockBody.Leaf leaf : leaves) {
+                Receipt receipt = ledger.receipt(leaf.transaction().id()).orElseThrow();
                 assertThat(receipt.position()).isEqualTo(++position);
-                assertThat(receipt.outcome()).isEqualTo(entry.outcome());
+                assertThat(receipt.outcome()).isEqualTo(leaf.outcome());
                 assertThat(receipt.inclusion().isIn(receipt.block().header())).isTrue();
-                folded = Merkle.nodeHash(
-                        folded, entry.outcome().leafHash(entry.action().id()));
-                assertThat(ledger.stateHashAt(position))
-                        .contains(entry == step.entries().getLast() ? root : folded);
+                folded = Merkle.nodeHash(folded, leaf.hash());
+                assertThat(ledger.stateHashAt(position)).contains(leaf == leaves.getLast() ? root : folded);
             }
         }
         assertThat(ledger.stateHashAt(position + 1)).isEmpty();

@@ -193,6 +193,7 @@ class QuotasTest {
         NaiveState state = history.naive;
         long foundedSpaces = 1;
         long expected = (state.spaceList.size() - foundedSpaces) * Prices.SPACE_BYTES
+                + state.runList.stream().mapToLong(Prices::of).sum()
                 + state.pageList.size() * Prices.NUMBER_PAGE_BYTES
                 + state.accountList.size() * Prices.ACCOUNT_BYTES
                 + state.accountList.stream()

@@ -7,6 +7,7 @@ import coop.tidewater.ledger.rules.Rules;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -19,6 +20,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -26,6 +28,8 @@ import java.util.Set;
 
 /** Blocks of random actions, good and bad, with what the naive state makes of each. */
 final class RandomHistory {
+    static final List<String> RUN_NAMES = List.of("May", "June", "July");
+
     record Step(long timeMillis, List<Action> actions, List<BlockBody.Entry> entries, Hash stateRoot) {}
 
     /** So small that a long history runs into each of its limits. */
@@ -85,7 +89,14 @@ final class RandomHistory {
     private void noteQuota(Action action) {
         Account signer = naive.accountList.get((int) action.signer());
         Coop coop = naive.coopList.get(signer.coop());
-        new Charge(action, signer, coop, naive.governance(), page -> naive.pageList.get((int) page), town.nowMillis())
+        new Charge(
+                        action,
+                        signer,
+                        coop,
+                        naive.governance(),
+                        page -> naive.pageList.get((int) page),
+                        naive.runs()::get,
+                        town.nowMillis())
                 .obstacle()
                 .ifPresent(over -> passedOver.add(over.quota()));
     }
@@ -113,6 +124,12 @@ final class RandomHistory {
             case 8, 9, 10, 11 -> new Operation.Publish(space, Town.oldBody(random.nextLong()));
             case 12 -> new Operation.Erase(random.nextInt(naive.postList.size() + 1));
             case 13 -> new Operation.Erase(naive.postList.size() - 1L);
+            case 14 ->
+                new PaymentRun(
+                                RUN_NAMES.get(random.nextInt(RUN_NAMES.size())),
+                                Collections.nCopies(
+                                        1 + random.nextInt(3), new Operation.Transfer(account, 1 + random.nextInt(9))))
+                        .batch(0);
             default -> new Operation.Transfer(account, 1 + random.nextInt(60));
         };
     }

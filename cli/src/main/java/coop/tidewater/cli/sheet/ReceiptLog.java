@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * passed over, and its row is asked about again.
  */
 public final class ReceiptLog implements Closeable {
+    /** @param row or in a pay run, the batch */
     public record Entry(int row, Action action, Receipt receipt) {}
 
     private final FileChannel file;

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.node.config.Settings;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,11 +20,9 @@ import java.util.stream.Stream;
 
 /** What a wallet remembers of one run of a {@link Sheet}, under the run's name. */
 public record RunFolder(Path path) {
-    private static final int MAX_NAME_BYTES = 100;
-
     public static RunFolder of(Wallet wallet, String name) {
-        if (!name.matches("[^./\\\\\\p{Cc}][^/\\\\\\p{Cc}]*") || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
-            throw new CommandException("a run's name has 1 to " + MAX_NAME_BYTES
+        if (!name.matches("[^./\\\\\\p{Cc}][^/\\\\\\p{Cc}]*") || name.getBytes(UTF_8).length > RunId.MAX_NAME_BYTES) {
+            throw new CommandException("a run's name has 1 to " + RunId.MAX_NAME_BYTES
                     + " bytes, no slash, and no dot at its start; give one with --run");
         }
         return new RunFolder(wallet.path().resolve("runs").resolve(name));
@@ -37,7 +39,7 @@ public record RunFolder(Path path) {
                 : Optional.empty();
     }
 
-    Path planFile() {
+    private Path planFile() {
         return path.resolve("plan");
     }
 
@@ -50,8 +52,28 @@ public record RunFolder(Path path) {
         return path.resolve("results.csv");
     }
 
-    Optional<RunPlan> plan() {
-        return Files.exists(planFile()) ? Optional.of(RunPlan.read(planFile())) : Optional.empty();
+    Optional<RunSubject> subject() {
+        return Files.exists(planFile()) ? Optional.of(RunSubject.read(new Settings(planFile()))) : Optional.empty();
+    }
+
+    RunPlan plan() {
+        return RunPlan.read(new Settings(planFile()));
+    }
+
+    /** From here on the run counts as unfinished. */
+    void begin(String plan) throws IOException {
+        Files.deleteIfExists(resultsFile());
+        WholeFile.write(planFile(), plan);
+    }
+
+    /** The payment that the results show at that position. */
+    public Optional<Payment> paymentAt(long position) throws IOException {
+        if (!Files.exists(resultsFile())) {
+            return Optional.empty();
+        }
+        String name = PaymentRun.normalised(String.valueOf(path.getFileName()));
+        return RunResults.paymentAt(
+                position, resultsFile(), subject().orElseThrow().account(), name);
     }
 
     /** A wallet makes one run at a time. */
@@ -66,22 +88,23 @@ public record RunFolder(Path path) {
     }
 
     /** Guards against the two likely ways to pay twice: a renamed file, and a mended copy of one that was half paid. */
-    void refuseLookalikes(long account, Hash sheet, SheetRun.Wish wish) throws IOException {
+    void refuseLookalikes(RunSubject subject, RunWish wish) throws IOException {
         try (Stream<Path> folders = Files.list(path.resolveSibling(""))) {
             folders.map(RunFolder::new)
-                    .forEach(other -> other.plan()
-                            .filter(plan -> plan.account() == account)
-                            .ifPresent(plan -> other.refuseIfLike(plan.sheet().equals(sheet), wish)));
+                    .filter(other -> !other.equals(this))
+                    .forEach(other -> other.subject()
+                            .filter(its -> its.account() == subject.account())
+                            .ifPresent(its -> other.refuseIfLike(its.equals(subject), wish)));
         }
     }
 
-    private void refuseIfLike(boolean hasSameRows, SheetRun.Wish wish) {
+    private void refuseIfLike(boolean hasSameRows, RunWish wish) {
         if (!Files.exists(resultsFile()) && !wish.asWell()) {
             throw new CommandException(
                     title() + " is unfinished. Finish it first, or if this run is meant as well, add --as-well");
         }
         if (hasSameRows && !wish.isNamed() && !wish.asWell()) {
-            throw new CommandException(title() + " had the very same rows. " + SheetRun.HOW_TO_BEGIN);
+            throw new CommandException(title() + " had the very same rows. " + RunWish.HOW_TO_BEGIN);
         }
     }
 }

@@ -5,8 +5,11 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.proof.Receipt;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -15,12 +18,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What has come of each row of a {@link Sheet} so far. */
 final class RunResults {
     private sealed interface Result {}
 
     private record Receipted(long position, Outcome outcome) implements Result {}
+
+    /** The ledger shows it paid, but no node keeps its receipt any more. */
+    private record PaidLongAgo() implements Result {}
 
     private record Closed(Standing standing) implements Result {}
 
@@ -38,6 +46,12 @@ final class RunResults {
         results[row] = new Receipted(receipt.position(), receipt.outcome());
         answered.set(row);
         done.set(row, receipt.outcome().succeeded());
+    }
+
+    void paid(int row, OptionalLong position) {
+        results[row] = position.isPresent() ? new Receipted(position.getAsLong(), Outcome.DONE) : new PaidLongAgo();
+        answered.set(row);
+        done.set(row);
     }
 
     void closed(int row, Standing standing) {
@@ -71,6 +85,21 @@ final class RunResults {
         WholeFile.write(file, text.toString());
     }
 
+    static Optional<Payment> paymentAt(long position, Path file, long payer, String run) throws IOException {
+        try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(file)) {
+            return csv.stream()
+                    .filter(row -> row.getField("position").equals(Long.toString(position))
+                            && !row.getField("credits").isEmpty())
+                    .map(row -> new Payment(
+                            payer,
+                            run,
+                            (int) row.getStartingLineNumber() - 2,
+                            AccountName.parse(row.getField("account")),
+                            Long.parseLong(row.getField("credits"))))
+                    .findFirst();
+        }
+    }
+
     private static List<String> cellsOf(Sheet.Row row, Result result) {
         var cells = new ArrayList<>(List.of(Long.toString(row.line())));
         cells.addAll(
@@ -85,6 +114,7 @@ final class RunResults {
                 switch (result) {
                     case Receipted(long position, Outcome outcome) ->
                         List.of(Long.toString(position), Words.of(outcome));
+                    case PaidLongAgo() -> List.of("", Words.of(Outcome.DONE));
                     case Closed(Standing standing)
                     when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
                     case Closed _ ->

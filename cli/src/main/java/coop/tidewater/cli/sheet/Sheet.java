@@ -27,11 +27,13 @@ import java.util.stream.Collectors;
 
 /** A CSV file in which each row asks for one operation. Its first line names the columns; any others are for people. */
 public record Sheet(Path file, List<Row> rows) {
-    static final int MAX_COMPLAINTS = 20;
+    private static final int MAX_COMPLAINTS = 20;
+    /** Spreadsheets write a semicolon where the comma is the decimal mark, and a tab in their "Unicode text". */
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
 
     record Row(long line, Operation operation) {}
 
-    record Complaint(long line, String problem) {}
+    private record Complaint(long line, String problem) {}
 
     public static boolean isNamedBy(String argument) {
         return argument.toLowerCase(Locale.ROOT).endsWith(".csv");
@@ -66,9 +68,8 @@ public record Sheet(Path file, List<Row> rows) {
             throws IOException {
         var sheet = new Sheet(file, new ArrayList<>());
         var complaints = new ArrayList<Complaint>();
-        try (CsvReader<CsvRecord> csv =
-                CsvReader.builder().detectBomHeader(true).ofCsvRecord(file)) {
-            Iterator<CsvRecord> records = csv.iterator();
+        try (CsvReader<CsvRecord> csv = open(file, separatorOf(file, columns))) {
+            Iterator<CsvRecord> records = csv.stream().filter(Sheet::hasContent).iterator();
             List<String> header = sheet.header(records, columns);
             while (records.hasNext() && complaints.size() < MAX_COMPLAINTS) {
                 CsvRecord record = records.next();
@@ -89,11 +90,44 @@ public record Sheet(Path file, List<Row> rows) {
         return sheet;
     }
 
-    private List<String> header(Iterator<CsvRecord> records, List<String> columns) {
-        List<String> written = records.hasNext() ? records.next().getFields() : List.of();
-        List<String> header = written.stream()
+    private static CsvReader<CsvRecord> open(Path file, char separator) throws IOException {
+        return CsvReader.builder()
+                .detectBomHeader(true)
+                .fieldSeparator(separator)
+                .ofCsvRecord(file);
+    }
+
+    /** The one by which the first line names the columns. It then holds for the whole file, so no row is read in another way. */
+    private static char separatorOf(Path file, List<String> columns) throws IOException {
+        for (char separator : SEPARATORS) {
+            try (CsvReader<CsvRecord> csv = open(file, separator)) {
+                if (csv.stream()
+                        .filter(Sheet::hasContent)
+                        .limit(1)
+                        .anyMatch(first -> namesIn(first.getFields()).containsAll(columns))) {
+                    return separator;
+                }
+            } catch (CsvParseException notByThisOne) {
+                // Quoted names, with another separator between them.
+            }
+        }
+        return SEPARATORS.getFirst();
+    }
+
+    /** A spreadsheet writes a row of separators for each row that was once used. */
+    private static boolean hasContent(CsvRecord record) {
+        return !record.getFields().stream().allMatch(String::isBlank);
+    }
+
+    private static List<String> namesIn(List<String> firstLine) {
+        return firstLine.stream()
                 .map(name -> name.strip().toLowerCase(Locale.ROOT))
                 .toList();
+    }
+
+    private List<String> header(Iterator<CsvRecord> records, List<String> columns) {
+        List<String> written = records.hasNext() ? records.next().getFields() : List.of();
+        List<String> header = namesIn(written);
         if (!columns.stream().allMatch(column -> Collections.frequency(header, column) == 1) || spansLines(written)) {
             refuseFor(List.of(
                     new Complaint(1, "it must name the columns, as in: " + String.join(",", columns) + ",note")));
@@ -116,7 +150,7 @@ public record Sheet(Path file, List<Row> rows) {
     }
 
     /** Throws, unless there are none. */
-    void refuseFor(List<Complaint> complaints) {
+    private void refuseFor(List<Complaint> complaints) {
         if (!complaints.isEmpty()) {
             throw new CommandException(complaints.stream()
                     .map(complaint -> "  line " + complaint.line() + ": " + Words.harmless(complaint.problem()))
@@ -127,7 +161,10 @@ public record Sheet(Path file, List<Row> rows) {
         }
     }
 
-    /** Covers what the rows ask for and their order, and not the notes beside them. */
+    public boolean isOfPayments() {
+        return rows.getFirst().operation() instanceof Operation.Transfer;
+    }
+
     Hash fingerprint() {
         return Hash.of(new Encoder().list(rows, (row, out) -> row.operation().encode(out)));
     }

@@ -27,6 +27,12 @@ public final class Home {
         command.commandLine().getErr().flush();
     }
 
+    /** For the eye only, and with no end of line. */
+    public void show(String text) {
+        command.commandLine().getErr().print(text);
+        command.commandLine().getErr().flush();
+    }
+
     public void say(String line) {
         command.commandLine().getOut().println(line);
         command.commandLine().getOut().flush();

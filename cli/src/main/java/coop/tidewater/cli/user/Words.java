@@ -4,6 +4,10 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
@@ -25,19 +29,41 @@ import java.util.concurrent.ExecutionException;
 public final class Words {
     private Words() {}
 
-    public static String of(Action action, Receipt receipt) {
+    public static String of(Transaction transaction, Receipt receipt) {
         return "Position %d: %s %s: %s."
                 .formatted(
                         receipt.position(),
-                        AccountName.of(action.signer()),
-                        of(action.operation()),
-                        of(action, receipt.outcome()));
+                        transaction.actor().isPresent()
+                                ? AccountName.of(transaction.actor().getAsLong())
+                                : "the network",
+                        of(transaction),
+                        transaction instanceof Action action ? of(action, receipt.outcome()) : of(receipt.outcome()));
+    }
+
+    public static String of(Transaction transaction) {
+        return switch (transaction) {
+            case Action action -> of(action.operation());
+            case Payment payment ->
+                "pays %s to %s, as row %d of the run \"%s\""
+                        .formatted(
+                                credits(payment.amount()),
+                                AccountName.of(payment.recipient()),
+                                payment.row() + 1,
+                                harmless(payment.run()));
+            case Ruling ruling -> "convicts the nodes " + ruling.convicted() + " and suspends " + ruling.suspended();
+        };
     }
 
     public static String of(Operation operation) {
         return switch (operation) {
             case Operation.Transfer transfer ->
                 "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
+            case Operation.PayBatch batch ->
+                "pays rows %d to %d of the run \"%s\""
+                        .formatted(
+                                batch.index() * RunId.BATCH_ROWS + 1,
+                                batch.index() * RunId.BATCH_ROWS + batch.payments(),
+                                harmless(batch.run().name()));
             case Operation.Enrol enrol -> "enrols the key " + enrol.newKey().key();
             case Operation.RotateKey rotate ->
                 "changes its key to " + rotate.newKey().key();

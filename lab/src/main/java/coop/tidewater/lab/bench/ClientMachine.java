@@ -237,6 +237,6 @@ final class ClientMachine implements AutoCloseable {
         FinalOrder order = new FinalOrder(stage, connections, current, chain, findings);
         order.followTo(readPosition, history.highestHeight());
         chain.finish(outages);
-        return new ShareRecord.Order(chain.tip().position(), chain.rulings(), check.recognised(), order.landmarks());
+        return new ShareRecord.Order(chain.tip().position(), chain.derived(), check.recognised(), order.landmarks());
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.check;
 
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -14,7 +15,7 @@ public final class ChainCheck {
     private final Optional<Balances> balances;
     private final Findings findings;
     private BlockHeader tip;
-    private long rulings;
+    private long derived;
 
     /** @param balances empty if the ledgers keep none */
     public ChainCheck(
@@ -47,8 +48,11 @@ public final class ChainCheck {
         long position = tip.position();
         for (BlockBody.Entry entry : entries) {
             place(entry, ++position);
+            for (Payment payment : entry.payments()) {
+                transferred(payment.payer(), payment.recipient(), payment.amount(), ++position);
+            }
         }
-        rulings += body.ruling().isPresent() ? 1 : 0;
+        derived += header.actionCount() - entries.size();
         tip = header;
         Hash hash = header.hash(network);
         histories.forEach(history -> history.block(header.height(), hash));
@@ -68,13 +72,16 @@ public final class ChainCheck {
         Placement placement = Placement.of(position, entry.outcome());
         histories.forEach(history -> history.action(entry.action().id(), placement));
         if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Transfer transfer) {
-            balances.ifPresent(known -> known.transferred(
-                    (int) entry.action().signer(), (int) transfer.recipient(), transfer.amount(), position));
+            transferred(entry.action().signer(), transfer.recipient(), transfer.amount(), position);
         }
     }
 
-    /** The positions so far that no client sent. */
-    public long rulings() {
-        return rulings;
+    private void transferred(long payer, long recipient, long amount, long position) {
+        balances.ifPresent(known -> known.transferred((int) payer, (int) recipient, amount, position));
+    }
+
+    /** The positions so far that hold no action of their own: rulings, and the payments of batches. */
+    public long derived() {
+        return derived;
     }
 }

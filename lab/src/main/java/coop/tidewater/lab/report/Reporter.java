@@ -152,7 +152,7 @@ public final class Reporter {
         // Every share followed the order at least this far, so each action up to there was seen by the share that sent
         // it.
         long followed = records.stream()
-                .mapToLong(record -> record.order().position() - record.order().rulings())
+                .mapToLong(record -> record.order().position() - record.order().derived())
                 .min()
                 .orElse(0);
         long recognised = records.stream()

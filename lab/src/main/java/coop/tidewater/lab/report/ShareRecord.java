@@ -36,9 +36,9 @@ public record ShareRecord(
     /**
      * The final order as this machine saw it.
      *
-     * @param rulings how many of its positions the ledger filled by itself
+     * @param derived how many of its positions the ledger filled by itself
      * @param recognised how many of its actions this machine sent
      * @param landmarks the hashes of some of its blocks, by height
      */
-    public record Order(long position, long rulings, long recognised, Map<Long, String> landmarks) {}
+    public record Order(long position, long derived, long recognised, Map<Long, String> landmarks) {}
 }

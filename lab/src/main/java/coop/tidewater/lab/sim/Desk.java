@@ -100,7 +100,13 @@ final class Desk {
     private IncomingAction incoming(Action action, boolean isRepeat) {
         Population population = world.plan().population();
         int coop = action.signer() < population.people() ? population.coopOf((int) action.signer()) : 0;
-        return new IncomingAction(action.toItem(), action.signer(), coop, population.sizeOf(coop), isRepeat);
+        return new IncomingAction(
+                action.toItem(),
+                action.operation().payments(),
+                action.signer(),
+                coop,
+                population.sizeOf(coop),
+                isRepeat);
     }
 
     private boolean joins(Waiter waiter) {

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -39,13 +40,14 @@ public final class Charge {
             Coop coop,
             Governance governance,
             LongFunction<NumberPage> pages,
+            LongFunction<Optional<RunRecord>> runs,
             long timeMillis) {
         this.action = action;
         this.budget = coop.budget();
         this.governance = governance;
         this.own = signer.usage().at(timeMillis, budget::ofAccount);
         this.coops = coop.usageAt(timeMillis);
-        this.signersMemoryBytes = Prices.signersMemoryBytes(action.operation(), signer);
+        this.signersMemoryBytes = Prices.signersMemoryBytes(action, signer, runs);
         this.addsPage = signer.used().needsPageFor(action.number(), pages)
                 && signer.used().pageCount() < maxPages(budget);
     }

@@ -21,7 +21,8 @@ final class Meter {
     }
 
     Charge chargeFor(Action action, Account signer) {
-        return new Charge(action, signer, coopOf(signer), records.governance(), this::page, timeMillis);
+        return new Charge(
+                action, signer, coopOf(signer), records.governance(), this::page, records.runs()::get, timeMillis);
     }
 
     NumberPage page(long number) {
@@ -54,7 +55,7 @@ final class Meter {
     void draw(Action action, Quota allowance, Outcome outcome) {
         Account signer = records.accounts().get(action.signer()).orElseThrow();
         Coop coop = coopOf(signer);
-        long bytes = Prices.historyBytes(action);
+        long bytes = Prices.historyBytes(action, outcome);
         Usage own = signer.usage().at(timeMillis, coop.budget()::ofAccount).plus(allowance, bytes);
         if (allowance != Quota.RESERVE) {
             Usage coops = coop.usageAt(timeMillis).plus(allowance, bytes);

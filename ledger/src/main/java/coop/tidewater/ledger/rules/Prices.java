@@ -1,10 +1,16 @@
 package coop.tidewater.ledger.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.RunRecord;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** What things cost. A price of memory is about what a node's heap holds for the thing, with its cell and its two trees. */
 public final class Prices {
@@ -12,6 +18,10 @@ public final class Prices {
     public static final long SPACE_BYTES = 448;
     public static final long NUMBER_PAGE_BYTES = 848;
 
+    /** A payment in a batch costs about what one with a signature of its own does, so batches buy no more of the ledger's time. */
+    public static final long PAYMENT_BYTES = 100;
+
+    private static final long RUN_BYTES = 352;
     private static final long ROLE_BYTES = 8;
     private static final long INVITATION_BYTES = 16;
 
@@ -21,14 +31,26 @@ public final class Prices {
         return role.isInSpace() ? ROLE_BYTES : INVITATION_BYTES;
     }
 
+    /** A run that is finished costs less, since it no longer says which batches are unpaid. */
+    public static long of(RunRecord run) {
+        return RUN_BYTES
+                + run.id().name().getBytes(UTF_8).length
+                + Math.ceilDiv(run.unpaid().length(), Byte.SIZE);
+    }
+
     /** What an action draws from its allowance. */
-    static long historyBytes(Action action) {
-        return action.bytes().length;
+    static long historyBytes(Action action, Outcome outcome) {
+        return action.bytes().length
+                + (outcome.succeeded() ? PAYMENT_BYTES * action.operation().payments() : 0);
     }
 
     static Quota allowanceFor(Operation operation) {
         return switch (operation) {
-            case Operation.Transfer _, Operation.Enrol _, Operation.Invite _, Operation.SetRole _ -> Quota.BUSINESS;
+            case Operation.Transfer _,
+                    Operation.PayBatch _,
+                    Operation.Enrol _,
+                    Operation.Invite _,
+                    Operation.SetRole _ -> Quota.BUSINESS;
             default -> Quota.PERSONAL;
         };
     }
@@ -47,8 +69,11 @@ public final class Prices {
     }
 
     /** The memory that the signer will answer for, if the operation succeeds. */
-    static long signersMemoryBytes(Operation operation, Account signer) {
-        return switch (operation) {
+    static long signersMemoryBytes(Action action, Account signer, LongFunction<Optional<RunRecord>> runs) {
+        return switch (action.operation()) {
+            case Operation.PayBatch batch
+            when RunRecord.find(action.signer(), batch.run().name(), runs).isEmpty() ->
+                of(RunRecord.begun(action.signer(), batch.run()));
             case Operation.CreateSpace _ -> SPACE_BYTES + ROLE_BYTES;
             case Operation.Invite _ -> INVITATION_BYTES;
             case Operation.Join join -> signer.isIn(join.space()) ? 0 : ROLE_BYTES;

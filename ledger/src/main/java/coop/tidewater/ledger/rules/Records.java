@@ -5,6 +5,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -18,6 +19,8 @@ public interface Records {
     Array<Coop> coops();
 
     Array<NumberPage> numberPages();
+
+    Array<RunRecord> runs();
 
     Posts posts();
 

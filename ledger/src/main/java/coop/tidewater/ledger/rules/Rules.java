@@ -27,6 +27,7 @@ public final class Rules {
     private final long timeMillis;
     private final Meter meter;
     private final SpaceRules spaces;
+    private final PayRuns payRuns;
     private final Sanctions sanctions;
     private final Council council;
     private final Court court;
@@ -37,6 +38,7 @@ public final class Rules {
         this.timeMillis = timeMillis;
         this.meter = new Meter(records, timeMillis);
         this.spaces = new SpaceRules(records, meter, timeMillis);
+        this.payRuns = new PayRuns(records, meter);
         this.sanctions = new Sanctions(records);
         this.council = new Council(records, sanctions, meter, timeMillis);
         this.court = new Court(council, discipline, height, timeMillis);
@@ -74,6 +76,7 @@ public final class Rules {
     private Outcome perform(Actor signer, Operation operation) {
         return switch (operation) {
             case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
+            case Operation.PayBatch batch -> Outcome.of(payRuns.pay(signer, batch));
             case Operation.Enrol(NewKey newKey) -> enrol(signer, newKey.key());
             case Operation.RotateKey(NewKey newKey) -> Outcome.of(rotateKey(signer, newKey.key()));
             case Operation.CreateSpace(String name, boolean open) -> spaces.create(signer, name, open);

@@ -19,6 +19,7 @@ enum HotTable {
     GOVERNANCE(PieceId.Kind.GOVERNANCE, Table.GOVERNANCE),
     COOPS(PieceId.Kind.COOPS, Table.COOPS),
     NUMBER_PAGES(PieceId.Kind.NUMBER_PAGES, Table.NUMBER_PAGES),
+    RUNS(PieceId.Kind.RUNS, Table.RUNS),
     PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS);
 
     static final int PIECE_LEVEL = 10;
@@ -47,6 +48,7 @@ enum HotTable {
             case GOVERNANCE -> summary.governance();
             case COOPS -> summary.coops();
             case NUMBER_PAGES -> summary.numberPages();
+            case RUNS -> summary.runs();
             case PAGE_ROOTS ->
                 new StateSummary.Extent(
                         Math.ceilDiv(summary.posts().count(), PostPage.POSTS),

@@ -13,13 +13,14 @@ import coop.tidewater.protocol.wire.Encoder;
  */
 public record PieceId(Kind kind, int number, Hash root, int offset) {
     public enum Kind {
-        /** The roots of all the pieces of the next six kinds. Its own root is the block's state root. */
+        /** The roots of all the pieces of the hot state. Its own root is the block's state root. */
         MANIFEST,
         ACCOUNTS,
         SPACES,
         GOVERNANCE,
         COOPS,
         NUMBER_PAGES,
+        RUNS,
         PAGE_ROOTS,
         /** One page of posts, with their bodies. */
         POSTS

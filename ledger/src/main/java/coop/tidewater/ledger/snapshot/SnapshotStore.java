@@ -71,7 +71,7 @@ public final class SnapshotStore implements AutoCloseable {
                 id.equals(PieceId.manifestOf(snapshot.block.header()))
                         ? Optional.of(snapshot.manifest.bytes())
                         : Optional.empty();
-            case ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, PAGE_ROOTS ->
+            case ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, PAGE_ROOTS ->
                 snapshot.manifest.names(id)
                         ? Optional.of(Chunk.read(snapshot.view, id).bytes())
                         : Optional.empty();

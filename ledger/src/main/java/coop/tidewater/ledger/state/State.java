@@ -22,10 +22,12 @@ import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -48,6 +50,7 @@ public final class State implements Records {
     private final HotArray<Governance> governanceArray;
     private final HotArray<Coop> coops;
     private final HotArray<NumberPage> numberPages;
+    private final HotArray<RunRecord> runs;
     private final PostArray posts;
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
     private Governance governance;
@@ -67,6 +70,7 @@ public final class State implements Records {
         this.governanceArray = new HotArray<>(store, Table.GOVERNANCE, Governance::decode);
         this.coops = new HotArray<>(store, Table.COOPS, Coop::decode);
         this.numberPages = new HotArray<>(store, Table.NUMBER_PAGES, NumberPage::decode);
+        this.runs = new HotArray<>(store, Table.RUNS, RunRecord::decode);
         this.posts = new PostArray(store, disk, postCount);
         var summary = new StateSummary(
                 accounts.certifiedExtent(),
@@ -74,7 +78,8 @@ public final class State implements Records {
                 new StateSummary.Extent(postCount, posts.certifiedTree().root()),
                 governanceArray.certifiedExtent(),
                 coops.certifiedExtent(),
-                numberPages.certifiedExtent());
+                numberPages.certifiedExtent(),
+                runs.certifiedExtent());
         if (!summary.root().equals(anchor.header().stateRoot())) {
             throw new NotHeldException("its state");
         }
@@ -101,6 +106,11 @@ public final class State implements Records {
     @Override
     public Array<NumberPage> numberPages() {
         return numberPages;
+    }
+
+    @Override
+    public Array<RunRecord> runs() {
+        return runs;
     }
 
     @Override
@@ -136,6 +146,7 @@ public final class State implements Records {
             case GOVERNANCE -> governanceArray.certifiedTree();
             case COOPS -> coops.certifiedTree();
             case NUMBER_PAGES -> numberPages.certifiedTree();
+            case RUNS -> runs.certifiedTree();
             case POST_PAGE_ROOTS -> posts.certifiedTree();
             default -> throw new IllegalArgumentException(table + " has no tree");
         };
@@ -156,7 +167,13 @@ public final class State implements Records {
     /** Closes the open block, and gives its state root. */
     public Hash seal() {
         var summary = new StateSummary(
-                accounts.seal(), spaces.seal(), posts.seal(), governanceArray.seal(), coops.seal(), numberPages.seal());
+                accounts.seal(),
+                spaces.seal(),
+                posts.seal(),
+                governanceArray.seal(),
+                coops.seal(),
+                numberPages.seal(),
+                runs.seal());
         uncertified.add(new Sealed(summary, governance));
         return summary.root();
     }
@@ -173,6 +190,7 @@ public final class State implements Records {
             atCheckpoint.add(governanceArray.certifyOldest());
             atCheckpoint.add(coops.certifyOldest());
             atCheckpoint.add(numberPages.certifyOldest());
+            atCheckpoint.add(runs.certifyOldest());
             posts.certifyOldest(withBlock, atCheckpoint);
             beforeReaders.run();
             certified = uncertified.remove();
@@ -217,6 +235,7 @@ public final class State implements Records {
                         coops.certified(signer.coop()).orElseThrow(),
                         certified.governance,
                         this::certifiedPage,
+                        runs::certified,
                         anchor.header().timeMillis())));
     }
 
@@ -253,6 +272,7 @@ public final class State implements Records {
             case Query.OfGovernance() -> begin(governanceArray.prove(0), Post.NONE);
             case Query.OfCoop(long coop) -> begin(coops.prove(coop), Post.NONE);
             case Query.OfNumber(long account, long number) -> begin(proveNumber(account, number), Post.NONE);
+            case Query.OfRun(long payer, String name) -> begin(proveRun(payer, name), Post.NONE);
             case Query.OfPost(long post) -> begin(List.of(), post);
             case Query.OfNewestPost(long space) -> begin(spaces.prove(space), newestPostOf(space));
         };
@@ -269,6 +289,15 @@ public final class State implements Records {
                 .flatMap(found -> found.used().pageOf(number).stream().boxed())
                 .flatMap(named -> numberPages.prove(named).stream());
         return Stream.concat(accounts.prove(account).stream(), page).toList();
+    }
+
+    private List<StateProof.Leaf> proveRun(long payer, String name) {
+        var passed = new ArrayList<StateProof.Leaf>();
+        var _ = RunRecord.search(payer, name, number -> {
+            passed.addAll(runs.prove(number));
+            return runs.certified(number);
+        });
+        return passed;
     }
 
     private long newestPostOf(long space) {

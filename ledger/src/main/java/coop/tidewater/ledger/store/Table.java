@@ -10,6 +10,7 @@ public enum Table {
     GOVERNANCE,
     COOPS,
     NUMBER_PAGES,
+    RUNS,
     POST_PAGES,
     POST_PAGE_ROOTS,
     RECEIPT_INDEX,
@@ -35,5 +36,14 @@ public enum Table {
 
     /** Those that a snapshot is served from. */
     static final List<Table> STATE = List.of(
-            ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, POST_PAGES, POST_PAGE_ROOTS, POST_BODIES, MISSING_PAGES);
+            ACCOUNTS,
+            SPACES,
+            GOVERNANCE,
+            COOPS,
+            NUMBER_PAGES,
+            RUNS,
+            POST_PAGES,
+            POST_PAGE_ROOTS,
+            POST_BODIES,
+            MISSING_PAGES);
 }

@@ -50,7 +50,12 @@ final class ActionValidator {
                 Action action = Action.of(submit.action().bytes());
                 Affiliation coop = ledger.affiliation(action.signer()).orElse(NONE);
                 var incoming = new IncomingAction(
-                        submit.action(), action.signer(), coop.coop(), coop.weight(), submit.isRepeat());
+                        submit.action(),
+                        action.operation().payments(),
+                        action.signer(),
+                        coop.coop(),
+                        coop.weight(),
+                        submit.isRepeat());
                 answerAtOnce(action, incoming)
                         .ifPresentOrElse(
                                 ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));

@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -34,19 +35,8 @@ final class OpenBlock {
         return block.header();
     }
 
-    /** Whether the account signed that action, or was paid by it. */
     boolean concerns(long position, long account) {
-        BlockBody.Leaf leaf = at(position);
-        return switch (leaf.transaction()) {
-            case Action action ->
-                action.signer() == account
-                        || (leaf.outcome().succeeded()
-                                && action.operation()
-                                        .credit()
-                                        .filter(credit -> credit.recipient() == account)
-                                        .isPresent());
-            case Ruling _ -> false;
-        };
+        return at(position).transaction().concerns(account, at(position).outcome());
     }
 
     /** The action with its receipt. */
@@ -57,14 +47,14 @@ final class OpenBlock {
         BlockBody.Leaf leaf = at(position);
         var inclusion = new Inclusion(leaf.transaction().id(), position, leaf.outcome(), tree.path(indexOf(position)));
         ObjectNode json = Json.of(new Receipt(inclusion, block.certified()));
+        leaf.transaction().actor().ifPresent(account -> json.put("signer", AccountName.of(account)));
+        leaf.transaction()
+                .credit()
+                .ifPresent(credit -> json.put("recipient", AccountName.of(credit.recipient()))
+                        .put("amount", credit.amount()));
         switch (leaf.transaction()) {
-            case Action action -> {
-                json.put("signer", AccountName.of(action.signer()));
-                action.operation()
-                        .credit()
-                        .ifPresent(credit -> json.put("recipient", AccountName.of(credit.recipient()))
-                                .put("amount", credit.amount()));
-            }
+            case Action _ -> {}
+            case Payment payment -> json.put("run", payment.run()).put("row", payment.row());
             case Ruling ruling -> {
                 ruling.convicted().forEach(json.putArray("convicted")::add);
                 ruling.suspended().forEach(json.putArray("suspended")::add);

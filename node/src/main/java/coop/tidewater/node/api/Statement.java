@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.block.Block;
@@ -63,7 +64,8 @@ final class Statement {
             }
         }
         blocksRead++;
-        bytesRead += block.body().length;
+        // A batch is short, but each of its payments is work.
+        bytesRead += Math.max(block.body().length, block.header().actionCount() * Prices.PAYMENT_BYTES);
         return position;
     }
 }

@@ -12,6 +12,7 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
@@ -74,6 +75,7 @@ final class Specimens {
             new Query.OfNewestPost(0),
             new Query.OfCoop(0),
             new Query.OfNumber(0, 3),
+            new Query.OfRun(0, "May"),
             new Query.OfGovernance());
 
     private static final EpochChange EPOCH_CHANGE = Decoder.whole(hex(VECTORS.get("epochChange")), EpochChange::decode);
@@ -221,9 +223,11 @@ final class Specimens {
             genesis = founding.finish("fuzz", GENESIS.roster(), Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
+        var transfer = new Operation.Transfer(1, 5);
+        Operation batch = new PaymentRun("May", List.of(transfer)).batch(0);
         // The gaps between their numbers give the account a page of numbers.
         List<Action> payments = LongStream.rangeClosed(1, 10)
-                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, new Operation.Transfer(1, 5)))
+                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, i == 1 ? batch : transfer))
                 .toList();
         var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
         BlockHeader header = ledger.apply(0, 0, 2, List.of(event)).orElseThrow().header();

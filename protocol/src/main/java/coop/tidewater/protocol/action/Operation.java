@@ -2,6 +2,8 @@ package coop.tidewater.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
@@ -9,7 +11,9 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
 public sealed interface Operation {
@@ -21,6 +25,11 @@ public sealed interface Operation {
     /** What it pays into an account, if it succeeds. */
     default Optional<Credit> credit() {
         return Optional.empty();
+    }
+
+    /** How many positions it takes, beside its own, if it succeeds. */
+    default int payments() {
+        return 0;
     }
 
     static Operation decode(Decoder in) {
@@ -42,6 +51,7 @@ public sealed interface Operation {
             case 14 -> new Enact(in.varint(), Change.decode(in));
             case 15 -> new DismissSteward(in.varint());
             case 16 -> new SetFrozen(in.varint(), in.flag());
+            case 17 -> PayBatch.decode(in);
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -199,6 +209,68 @@ public sealed interface Operation {
         @Override
         public void encode(Encoder out) {
             out.octet(16).varint(account).flag(frozen);
+        }
+    }
+
+    /**
+     * Pays one batch of a {@linkplain PaymentRun run}: all of its rows, or none. If it is done, its rows are {@link Payment}s at
+     * the positions just after its own, so its one receipt proves the outcome of each.
+     *
+     * @param path from this batch to the run's root
+     */
+    record PayBatch(RunId run, int index, List<Hash> path, List<Transfer> rows) implements Operation {
+        private static final int MAX_PATH_HASHES = 14;
+
+        public PayBatch {
+            require(
+                    Merkle.verifies(leafOf(rows), index, run.batches(), path, run.root())
+                            && rows.size() == run.rowsIn(index),
+                    "a batch is not the one that its run has in that place");
+        }
+
+        static Hash leafOf(List<Transfer> rows) {
+            return Merkle.leafHash(new Encoder(8 * rows.size()).list(rows, PayBatch::encodeRow));
+        }
+
+        @Override
+        public int payments() {
+            return rows.size();
+        }
+
+        /** The sum of its rows; empty if that is more than there can be. */
+        public OptionalLong credits() {
+            long sum = 0;
+            for (Transfer row : rows) {
+                sum += row.amount();
+                if (sum < 0) {
+                    return OptionalLong.empty();
+                }
+            }
+            return OptionalLong.of(sum);
+        }
+
+        /** @param place within this batch */
+        public Payment payment(long payer, int place) {
+            Transfer row = rows.get(place);
+            return new Payment(payer, run.name(), index * RunId.BATCH_ROWS + place, row.recipient(), row.amount());
+        }
+
+        private static PayBatch decode(Decoder in) {
+            return new PayBatch(
+                    RunId.decode(in),
+                    in.varint(RunId.MAX_ROWS),
+                    in.list(MAX_PATH_HASHES, Hash::decode),
+                    in.list(RunId.BATCH_ROWS, row -> new Transfer(row.varint(), row.varint())));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            run.encode(out.octet(17));
+            out.varint(index).list(path, Hash::encode).list(rows, PayBatch::encodeRow);
+        }
+
+        private static void encodeRow(Transfer row, Encoder out) {
+            out.varint(row.recipient()).varint(row.amount());
         }
     }
 }

@@ -2,12 +2,14 @@ package coop.tidewater.protocol.action;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * What takes a position in the order: a member's action, or something that the ledger does by itself. Nothing else
+ * What takes a position in the order: a member's action, one payment of a batch, or what the ledger does by itself. Nothing else
  * changes the state, so a position has exactly one. The first byte of the encoding tells the kinds apart.
  */
-public sealed interface Transaction permits Action, Ruling {
+public sealed interface Transaction permits Action, Payment, Ruling {
     /** Not a copy: never change it. */
     byte[] bytes();
 
@@ -16,9 +18,41 @@ public sealed interface Transaction permits Action, Ruling {
         return Hash.of(bytes());
     }
 
+    /** The account that it acts for, if any. */
+    default OptionalLong actor() {
+        return switch (this) {
+            case Action action -> OptionalLong.of(action.signer());
+            case Payment payment -> OptionalLong.of(payment.payer());
+            case Ruling _ -> OptionalLong.empty();
+        };
+    }
+
+    default boolean isBy(long account) {
+        return actor().equals(OptionalLong.of(account));
+    }
+
+    /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
+    default Optional<Operation.Credit> credit() {
+        return switch (this) {
+            case Action action -> action.operation().credit();
+            case Payment payment -> Optional.of(new Operation.Credit(payment.recipient(), payment.amount(), false));
+            case Ruling _ -> Optional.empty();
+        };
+    }
+
+    /** Whether the account signed it, or was paid by it. A payer sees its batches, which hold their payments. */
+    default boolean concerns(long account, Outcome outcome) {
+        return isBy(account)
+                ? this instanceof Action
+                : outcome.succeeded()
+                        && credit().filter(credit -> credit.recipient() == account)
+                                .isPresent();
+    }
+
     static Transaction of(byte[] bytes) {
         return switch (new Decoder(bytes).octet()) {
             case Ruling.KIND -> Decoder.whole(bytes, Ruling::decode);
+            case Payment.KIND -> Decoder.whole(bytes, Payment::decode);
             default -> Action.of(bytes);
         };
     }

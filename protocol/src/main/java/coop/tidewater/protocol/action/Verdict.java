@@ -40,7 +40,9 @@ public enum Verdict {
     PROPOSAL_DIFFERS(28, "the proposal with that number is for another change"),
     ANOTHER_COOP(29, "the account belongs to another co-op"),
     COOP_HAS_LEFT(30, "the steward's co-op has lost its seat"),
-    OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen");
+    OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen"),
+    RUN_DIFFERS(32, "the signer has a run of that name with other rows"),
+    ALREADY_PAID(33, "that batch of the run is paid already");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -1,7 +1,9 @@
 package coop.tidewater.protocol.block;
 
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
@@ -16,6 +18,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What a block did: the evidence that convicted nodes in it, the actions that took positions, in order, and any ruling. It is
@@ -30,6 +33,15 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
     }
 
     public record Entry(Action action, Outcome outcome) {
+        /** What it paid in bulk. Each takes a position, after the action's own. */
+        public List<Payment> payments() {
+            return outcome.succeeded() && action.operation() instanceof Operation.PayBatch batch
+                    ? IntStream.range(0, batch.payments())
+                            .mapToObj(place -> batch.payment(action.signer(), place))
+                            .toList()
+                    : List.of();
+        }
+
         static Entry decode(Decoder in) {
             return new Entry(Action.decode(in), Outcome.decode(in));
         }
@@ -79,6 +91,7 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
         var leaves = new ArrayList<Leaf>(entries.size() + 1);
         for (Entry entry : entries) {
             leaves.add(new Leaf(entry.action(), entry.outcome()));
+            entry.payments().forEach(payment -> leaves.add(new Leaf(payment, Outcome.DONE)));
         }
         ruling.ifPresent(made -> leaves.add(new Leaf(made, Outcome.DONE)));
         return leaves;

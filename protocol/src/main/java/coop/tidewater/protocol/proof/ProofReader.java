@@ -7,6 +7,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
@@ -41,6 +42,10 @@ final class ProofReader {
     /** One that a proved account names, so it exists. */
     NumberPage numberPage(long number) {
         return next(proof.summary().numberPages(), number, NumberPage::decode).orElseThrow();
+    }
+
+    Optional<RunRecord> run(long number) {
+        return next(proof.summary().runs(), number, RunRecord::decode);
     }
 
     Optional<Governance> governance() {

@@ -1,10 +1,12 @@
 package coop.tidewater.protocol.proof;
 
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -31,6 +33,7 @@ public sealed interface Query<T> {
             case 3 -> new OfPost(in.varint());
             case 4 -> new OfNewestPost(in.varint());
             case 5 -> new OfGovernance();
+            case 6 -> new OfRun(in.varint(), in.text(RunId.MAX_NAME_BYTES));
             case 8 -> new OfCoop(in.varint());
             case 9 -> new OfNumber(in.varint(), in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
@@ -130,6 +133,19 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(9).varint(account).varint(number);
+        }
+    }
+
+    /** The proof holds every record that the search passes, so it also shows that a name was never paid. */
+    record OfRun(long payer, String name) implements Query<RunRecord> {
+        @Override
+        public Optional<RunRecord> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> RunRecord.find(payer, name, reader::run));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6).varint(payer).text(name);
         }
     }
 }

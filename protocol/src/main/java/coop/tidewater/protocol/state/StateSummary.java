@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
@@ -9,10 +10,18 @@ import coop.tidewater.protocol.wire.Encoder;
  * record is absent exactly if its number is not below its array's count. The governance array holds one record.
  */
 public record StateSummary(
-        Extent accounts, Extent spaces, Extent posts, Extent governance, Extent coops, Extent numberPages) {
+        Extent accounts,
+        Extent spaces,
+        Extent posts,
+        Extent governance,
+        Extent coops,
+        Extent numberPages,
+        Extent runs) {
     private static final String DOMAIN = "commons/state/1";
 
     public record Extent(long count, Hash root) {
+        public static final Extent EMPTY = new Extent(0, Merkle.EMPTY_ROOT);
+
         public static Extent decode(Decoder in) {
             return new Extent(in.varint(), Hash.decode(in));
         }
@@ -24,13 +33,14 @@ public record StateSummary(
 
     /** A block's state root. */
     public Hash root() {
-        var out = new Encoder(256).text(DOMAIN);
+        var out = new Encoder(288).text(DOMAIN);
         encode(out);
         return Hash.of(out);
     }
 
     public static StateSummary decode(Decoder in) {
         return new StateSummary(
+                Extent.decode(in),
                 Extent.decode(in),
                 Extent.decode(in),
                 Extent.decode(in),
@@ -46,5 +56,6 @@ public record StateSummary(
         governance.encode(out);
         coops.encode(out);
         numberPages.encode(out);
+        runs.encode(out);
     }
 }

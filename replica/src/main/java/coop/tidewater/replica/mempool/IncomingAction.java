@@ -5,14 +5,18 @@ import coop.tidewater.protocol.event.Item;
 /**
  * An action that a client brings. All but the item decides only when and how it enters the graph, never its outcome.
  *
+ * @param payments how many it makes in bulk
  * @param coopWeight the co-op's part of the network's capacity, against that of the others
  * @param isRepeat the client says that other nodes may have it too, so it goes to a {@link Rendezvous}
  */
-public record IncomingAction(Item item, long account, int coop, long coopWeight, boolean isRepeat) {
+public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat) {
     /** What an action takes beside its own bytes: in memory while it waits, and as the work of checking and applying it. */
     static final int OVERHEAD_BYTES = 512;
 
+    /** A payment in a batch is applied like any other, but is not checked or carried by itself. */
+    private static final int PAYMENT_COST = OVERHEAD_BYTES / 2;
+
     long cost() {
-        return item.bytes().length + OVERHEAD_BYTES;
+        return item.bytes().length + OVERHEAD_BYTES + (long) payments * PAYMENT_COST;
     }
 }

@@ -67,6 +67,7 @@ public final class StandInHistory {
 
     private Page write(BlockHeader previous, OrderedRound round) {
         var entries = new ArrayList<BlockBody.Entry>();
+        int positions = 0;
         var evidence = new ArrayList<Evidence>();
         Roster roster = rosterAfter(previous);
         var eventsHash = new Encoder();
@@ -76,8 +77,9 @@ public final class StandInHistory {
             CheckedEvent checked = check.apply(event, roster);
             evidence.addAll(checked.evidence());
             for (Action action : checked.actions()) {
-                if (place(action, previous.position() + entries.size() + 1, previous.height() + 1)) {
+                if (place(action, previous.position() + positions + 1, previous.height() + 1)) {
                     entries.add(new BlockBody.Entry(action, Outcome.DONE));
+                    positions += 1 + action.operation().payments();
                 }
             }
         }
@@ -88,8 +90,8 @@ public final class StandInHistory {
                 previous.height() + 1,
                 roster.epoch(),
                 round.round(),
-                previous.position() + entries.size(),
-                entries.size(),
+                previous.position() + positions,
+                positions,
                 timeMillis,
                 previous.hash(genesis.hash()),
                 Hash.ZERO,

@@ -1,0 +1,78 @@
+package coop.tidewater.cli.sheet;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Enrols each row of a {@link Sheet} once, however often it is killed and started again. {@link RunPlan} says why. */
+public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet, RunWish wish) {
+    /** It throws unless every row is done, and this very command has brought the run to its end. */
+    public void perform() throws IOException, InterruptedException {
+        RunFolder folder = RunFolder.of(home.wallet(), wish.name());
+        var subject =
+                new RunSubject(session.client().verifier().network(), session.accountOf(key), sheet.fingerprint());
+        try (var _ = folder.lock()) {
+            Optional<RunSubject> earlier = folder.subject();
+            if (earlier.isEmpty()) {
+                begin(folder, subject);
+            } else if (!earlier.get().equals(subject)) {
+                throw new CommandException(folder.title()
+                        + " was made with other rows or for another account. To finish it, put the file back as it was. "
+                        + RunWish.HOW_TO_BEGIN);
+            }
+            RunPlan plan = folder.plan();
+            Optional<Long> finishedMillis = folder.finishedMillis();
+            RunResults results = resultsSoFar(folder, plan);
+            if (earlier.isPresent()) {
+                home.say("This run was begun before, and has " + results.summary() + ".");
+            }
+            try (var log = new ReceiptLog(folder.receiptsFile())) {
+                new RunSender(session.client(), results, log, home::say)
+                        .send(
+                                sheet.rows().size(),
+                                row -> plan.sign(row, sheet.rows().get(row).operation(), key.secret()));
+            }
+            results.write(folder.resultsFile());
+            String ending = results.summary() + ". Each row's result is in " + folder.resultsFile();
+            if (finishedMillis.isPresent()) {
+                throw new CommandException(
+                        "nothing new was done, because " + folder.title() + " was finished already by "
+                                + Words.time(finishedMillis.get()) + ", with " + ending + "\n" + RunWish.HOW_TO_BEGIN);
+            }
+            if (!results.areAllDone()) {
+                throw new CommandException(ending);
+            }
+            home.say(ending + ", and 'commons receipt' gives its receipt.");
+        }
+    }
+
+    private void begin(RunFolder folder, RunSubject subject) throws IOException {
+        long account = subject.account();
+        folder.refuseLookalikes(subject, wish);
+        if (!session.find(new Query.OfAccount(account), "account " + AccountName.of(account))
+                .steward()) {
+            throw new CommandException("nothing was sent, because " + Verdict.NOT_A_STEWARD.reason());
+        }
+        int count = sheet.rows().size();
+        long highestNumber = session.reserveNumbers(account, key, count) + count - 1;
+        long expiryMillis = session.client().clock().expiryAfter(RunPlan.LIFETIME);
+        folder.begin(new RunPlan(subject, highestNumber, expiryMillis).text());
+    }
+
+    private RunResults resultsSoFar(RunFolder folder, RunPlan plan) throws IOException {
+        var results = new RunResults(sheet);
+        ReceiptLog.read(folder.receiptsFile(), entry -> {
+            if (entry.row() < sheet.rows().size() && plan.made(entry.action(), entry.row())) {
+                results.receipted(entry.row(), entry.receipt());
+            }
+        });
+        return results;
+    }
+}

@@ -1,0 +1,177 @@
+package coop.tidewater.cli.sheet;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.RunPayer;
+import coop.tidewater.client.RunRefusedException;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.RunRecord;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Pays a {@link Sheet} as a run. The ledger is what keeps a row from being paid twice, so all in the {@link RunFolder} may be
+ * lost, or be on another machine.
+ */
+public final class PaySheet {
+    private static final int RECEIPTS_ASKED_AT_ONCE = 64;
+
+    private final Home home;
+    private final Session session;
+    private final Wallet.Key key;
+    private final Sheet sheet;
+    private final RunWish wish;
+    private final RunFolder folder;
+    private final long payer;
+    private final PaymentRun run;
+    /** By batch, the position of its first row. */
+    private final Map<Integer, Long> firstPositions = new HashMap<>();
+
+    public PaySheet(Home home, Session session, Wallet.Key key, Sheet sheet, RunWish wish) {
+        this.home = home;
+        this.session = session;
+        this.key = key;
+        this.sheet = sheet;
+        this.wish = wish;
+        this.folder = RunFolder.of(home.wallet(), wish.name());
+        this.payer = session.accountOf(key);
+        this.run = new PaymentRun(
+                wish.name(),
+                sheet.rows().stream()
+                        .map(row -> (Operation.Transfer) row.operation())
+                        .toList());
+    }
+
+    /** It throws unless every row is paid, and the run was unfinished in the ledger or in this folder. */
+    public void perform() throws IOException, InterruptedException {
+        var sender = new RunPayer(session.client(), payer, key.secret(), run);
+        var subject = new RunSubject(
+                session.client().verifier().network(), payer, run.id().root());
+        try (var _ = folder.lock()) {
+            boolean isKnownHere = folder.subject().equals(Optional.of(subject));
+            boolean wasFinishedHere = isKnownHere && folder.finishedMillis().isPresent();
+            RunRecord before = sender.check();
+            if (before.paidRows() > 0) {
+                home.say(String.format(
+                        Locale.ROOT,
+                        "This run was begun before, and has %,d of %,d rows done.",
+                        before.paidRows(),
+                        run.id().rows()));
+            } else if (!isKnownHere) {
+                folder.refuseLookalikes(subject, wish);
+            }
+            if (!wasFinishedHere || !before.unpaid().isEmpty()) {
+                folder.begin(subject.text());
+                pay(sender);
+                writeResults();
+            }
+            String ending = String.format(
+                    Locale.ROOT,
+                    "%,d of %<,d rows done. Each row's result is in %s",
+                    run.id().rows(),
+                    folder.resultsFile());
+            if (before.unpaid().isEmpty() && (wasFinishedHere || !isKnownHere)) {
+                throw new CommandException("nothing new was done, because " + folder.title()
+                        + " was finished already, with " + ending + "\n" + RunWish.HOW_TO_BEGIN);
+            }
+            home.say(ending + ", and 'commons receipt' gives its receipt.");
+        } catch (RunRefusedException refused) {
+            throw explain(refused);
+        }
+    }
+
+    private void pay(RunPayer sender) throws IOException, InterruptedException {
+        ReceiptLog.read(folder.receiptsFile(), this::note);
+        try (var log = new ReceiptLog(folder.receiptsFile());
+                var bar = new ProgressBar(home, run.id().rows())) {
+            sender.pay(new RunPayer.Listener() {
+                @Override
+                public void paid(int batch, Action action, Receipt receipt) throws IOException {
+                    var entry = new ReceiptLog.Entry(batch, action, receipt);
+                    log.append(entry);
+                    note(entry);
+                }
+
+                @Override
+                public void progress(int paidRows) {
+                    bar.show(paidRows);
+                }
+
+                @Override
+                public long reserveNumbers(long nextFree, int count) throws IOException {
+                    return session.reserveNumbers(payer, key, count);
+                }
+            });
+        } catch (CompletionException e) {
+            throw new CommandException(
+                    "the run has stopped. " + Words.explain(e)
+                            + "\nThe same command goes on from here, on any machine, and pays no row twice.",
+                    e);
+        }
+    }
+
+    private void note(ReceiptLog.Entry entry) {
+        if (entry.action().signer() == payer
+                && entry.action().operation() instanceof Operation.PayBatch batch
+                && batch.run().equals(run.id())) {
+            firstPositions.put(batch.index(), entry.receipt().position() + 1);
+        }
+    }
+
+    /** For a batch that was paid from elsewhere, or whose receipt was lost, its first row's receipt places all the others. */
+    private void writeResults() throws IOException {
+        Map<Integer, Optional<Long>> fetched = IntStream.range(0, run.id().batches())
+                .filter(batch -> !firstPositions.containsKey(batch))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        RECEIPTS_ASKED_AT_ONCE, batch -> Map.entry(batch, fetchPosition(batch * RunId.BATCH_ROWS))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        fetched.forEach((batch, position) -> position.ifPresent(found -> firstPositions.put(batch, found)));
+        var results = new RunResults(sheet);
+        for (int row = 0; row < run.id().rows(); row++) {
+            Long first = firstPositions.get(row / RunId.BATCH_ROWS);
+            results.paid(row, first == null ? OptionalLong.empty() : OptionalLong.of(first + row % RunId.BATCH_ROWS));
+        }
+        results.write(folder.resultsFile());
+    }
+
+    private Optional<Long> fetchPosition(int row) {
+        return session.client()
+                .receipt(run.payment(payer, row).id())
+                .handle((receipt, _) -> Optional.ofNullable(receipt).map(Receipt::position))
+                .join();
+    }
+
+    private CommandException explain(RunRefusedException refused) {
+        String problem = switch (refused.verdict()) {
+            case RUN_DIFFERS ->
+                throw new CommandException(folder.title()
+                        + " was begun with other rows. To finish it, use the file as it was. " + RunWish.HOW_TO_BEGIN);
+            case NO_SUCH_ACCOUNT ->
+                "there is no account "
+                        + AccountName.of(run.rows().get(refused.row()).recipient());
+            default -> "the credits of " + key.name() + " run out here";
+        };
+        String complaint = "  line " + sheet.rows().get(refused.row()).line() + ": " + problem;
+        String outcome = firstPositions.isEmpty()
+                ? "nothing was sent"
+                : "the run has stopped, and the same command goes on with it later";
+        return new CommandException(outcome + ", because of " + sheet.file() + ":\n" + complaint, refused);
+    }
+}

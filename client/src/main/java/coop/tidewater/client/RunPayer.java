@@ -1,0 +1,169 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.RunRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Pays whatever is unpaid of a run. It keeps nothing: the ledger knows which batches are paid, and pays none twice. So any
+ * machine can take a run up, even while another is at it. Unlike the rest of the client, it blocks.
+ *
+ * {@snippet :
+ * var run = new PaymentRun("wages, May", rows);
+ * new RunPayer(client, treasury, key, run).pay(new RunPayer.Listener() {});
+ * Receipt third = client.receipt(run.payment(treasury, 2).id()).join();
+ * }
+ */
+public final class RunPayer {
+    private static final long YIELD_MILLIS = 1_000;
+
+    public interface Listener {
+        /** The batch's payments have the positions just after this receipt's. */
+        default void paid(int batch, Action action, Receipt receipt) throws IOException {}
+
+        /** Counts what others have paid too. */
+        default void progress(int paidRows) {}
+
+        /** Gives the first of so many action numbers, for a program that shares them with others. */
+        default long reserveNumbers(long nextFree, int count) throws IOException {
+            return nextFree;
+        }
+    }
+
+    private record Reply(int batch, Action action, long waitMillis, CompletableFuture<Receipt> receipt) {}
+
+    private final LedgerClient client;
+    private final long payer;
+    private final SigningKey key;
+    private final PaymentRun run;
+    private final BatchWindow window = new BatchWindow();
+    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+
+    public RunPayer(LedgerClient client, long payer, SigningKey key, PaymentRun run) {
+        this.client = client;
+        this.payer = payer;
+        this.key = key;
+        this.run = run;
+    }
+
+    /**
+     * The run as the ledger has it, or as it will begin, once it is checked that the rest can be paid.
+     *
+     * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds would run out
+     */
+    public RunRecord check() {
+        // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
+        long balance = read(new Query.OfAccount(payer)).map(Account::balance).orElse(0L);
+        RunRecord record = record();
+        List<Operation.Transfer> rows = run.rows();
+        int highest = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            highest = rows.get(row).recipient() > rows.get(highest).recipient() ? row : highest;
+            if (record.unpaid().get(row / RunId.BATCH_ROWS)
+                    && (balance -= rows.get(row).amount()) < 0) {
+                throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row);
+            }
+        }
+        if (read(new Query.OfAccount(rows.get(highest).recipient())).isEmpty()) {
+            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest);
+        }
+        return record;
+    }
+
+    /**
+     * Returns when every row is proved to be paid. After any failure it is safe to call it again.
+     *
+     * @throws IOException only from the listener
+     * @throws RunRefusedException as {@link #check} does
+     * @throws CompletionException around a {@link LedgerException}, if the nodes give no answer in time
+     */
+    public void pay(Listener listener) throws IOException, InterruptedException {
+        for (RunRecord record = check(); !record.unpaid().isEmpty(); record = check()) {
+            if (!sendUnpaid(record, listener)) {
+                yieldToOthers(listener);
+            }
+        }
+        listener.progress(run.id().rows());
+    }
+
+    /** False if it had to stop early, because the ledger refused a batch or its number. */
+    private boolean sendUnpaid(RunRecord record, Listener listener) throws IOException, InterruptedException {
+        int count = record.unpaid().cardinality();
+        // Downward: once the first batch is applied, anything else that signs for the account starts above them all.
+        long number = listener.reserveNumbers(client.member(payer, key).join().nextNumber(), count) + count;
+        PrimitiveIterator.OfInt unsent = record.unpaid().stream().iterator();
+        int paidRows = record.paidRows();
+        Reply setback = null;
+        for (int inFlight = 0; inFlight > 0 || (unsent.hasNext() && setback == null); inFlight--) {
+            for (; unsent.hasNext() && setback == null && inFlight < window.size(); inFlight++) {
+                submit(unsent.nextInt(), --number);
+            }
+            Reply reply = replies.take();
+            window.answeredAfter(reply.waitMillis());
+            if (!reply.receipt().isCompletedExceptionally()
+                    && reply.receipt().join().outcome().succeeded()) {
+                listener.paid(reply.batch(), reply.action(), reply.receipt().join());
+                paidRows += run.id().rowsIn(reply.batch());
+                listener.progress(paidRows);
+            } else if (setback == null) {
+                setback = reply;
+            }
+        }
+        if (setback != null
+                && setback.receipt().isCompletedExceptionally()
+                && !(setback.receipt().exceptionNow() instanceof ActionClosedException)) {
+            throw new CompletionException(setback.receipt().exceptionNow());
+        }
+        return setback == null;
+    }
+
+    private void submit(int batch, long number) {
+        Action action =
+                new Member(client.verifier().network(), payer, key, number, client.clock()).sign(run.batch(batch));
+        long sentMillis = Attempts.nowMillis();
+        CompletableFuture<Receipt> receipt = client.submit(action);
+        var _ = receipt.whenComplete(
+                (_, _) -> replies.add(new Reply(batch, action, Attempts.nowMillis() - sentMillis, receipt)));
+    }
+
+    /** Two who race for every batch would pay it once all the same, but use up the account's allowance for failed actions. */
+    private void yieldToOthers(Listener listener) throws InterruptedException {
+        for (int before = -1, paidRows;
+                (paidRows = record().paidRows()) != before
+                        && paidRows < run.id().rows();
+                before = paidRows) {
+            listener.progress(paidRows);
+            Thread.sleep(ThreadLocalRandom.current().nextLong(YIELD_MILLIS, 3 * YIELD_MILLIS));
+        }
+    }
+
+    private RunRecord record() {
+        RunRecord record =
+                read(new Query.OfRun(payer, run.id().name())).orElseGet(() -> RunRecord.begun(payer, run.id()));
+        if (!record.id().equals(run.id())) {
+            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0);
+        }
+        return record;
+    }
+
+    /** An old answer is safe, since the ledger has the last word on every batch. */
+    private <T> Optional<T> read(Query<T> query) {
+        return client.readNewest(query).join().value();
+    }
+}

@@ -1,0 +1,38 @@
+/** A pay run by the library, as its payee and the command see it. */
+import { writeFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import { PaymentRun, payRun, queries } from "../src/index.ts";
+import { test } from "./network.ts";
+import { Person } from "./person.ts";
+
+const [BOB, CAROL] = [1n, 2n];
+
+test("two treasurers pay a run once, and a payee has a receipt for their own row", async ({
+  browser,
+  network,
+}, info) => {
+  const rows = [...Array(600).fill({ recipient: CAROL, amount: 1n }), { recipient: BOB, amount: 70n }];
+  const run = new PaymentRun("wages, May", rows);
+  const alice = network.member("alice");
+  await expect(payRun(alice, new PaymentRun("wages, May", [...rows, { recipient: 999n, amount: 1n }]))).rejects.toThrow(
+    "row 601",
+  );
+
+  await Promise.all([payRun(alice, run), payRun(network.member("alice"), run)]);
+
+  expect((await alice.client.read(queries.account(CAROL))).value?.balance).toBe(1600n);
+  await expect(payRun(alice, new PaymentRun("wages, May", rows.slice(1)))).rejects.toThrow("run differs");
+  expect((await alice.client.receiptOf(run.payment(alice.account, 600))).payment.amount).toBe(70n);
+
+  const file = info.outputPath("may.csv");
+  writeFileSync(file, `account;credits\n${"2-92;1\n".repeat(600)}1-95;70`);
+  await expect(network.commons("pay", file, "--as", "alice", "--run", "wages, May")).rejects.toThrow(
+    "finished already",
+  );
+
+  const bob = await Person.arrive(browser, network, { key: "bob" });
+  await expect(bob.statement).toHaveText([/From 0-98.*wages, May.*\+70/]);
+  const receipt = await bob.download(/Download receipt/);
+  await expect(await bob.check(receipt)).toContainText(/Valid: this was done.*Pay 70 credits to 1-95, in the run/);
+  expect(await network.commons("verify", receipt)).toContain("as row 601 of the run");
+});

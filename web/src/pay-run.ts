@@ -1,0 +1,121 @@
+/** Many payments to a signature (PROTOCOL.md, "Pay runs"). */
+import { BATCH_ROWS, type PayBatch, type Row, Rows, RunId, type Verdict } from "./actions.ts";
+import { merkleTree } from "./crypto.ts";
+import { pause, type Trying } from "./failover.ts";
+import type { Member } from "./member.ts";
+import { queries } from "./queries.ts";
+import type { Entry, Payment } from "./receipts.ts";
+import { ActionClosed } from "./setback.ts";
+import { equal, hasBit } from "./wire.ts";
+
+/** Each holds a connection. This many pay about 8,000 rows a second on a network that answers in one. */
+const BATCHES_IN_FLIGHT = 32;
+const YIELD_MILLIS = 1_000;
+
+/** All the rows of a pay run, cut into its batches. */
+export class PaymentRun {
+  readonly id: RunId;
+  readonly batches: readonly number[];
+  readonly #tree: ReturnType<typeof merkleTree>;
+
+  constructor(
+    name: string,
+    readonly rows: readonly Row[],
+  ) {
+    this.batches = Array.from({ length: Math.ceil(rows.length / BATCH_ROWS) }, (_, index) => index);
+    this.#tree = merkleTree(this.batches.map((index) => Rows.encode(this.#rowsOf(index))));
+    // Two keyboards may spell one name with different code points, and two names would pay twice.
+    this.id = { name: name.normalize("NFC"), rows: BigInt(rows.length), root: this.#tree.root };
+    RunId.encode(this.id);
+  }
+
+  batch(index: number): PayBatch {
+    return {
+      kind: "payBatch",
+      run: this.id,
+      index: BigInt(index),
+      path: this.#tree.path(index),
+      rows: this.#rowsOf(index),
+    };
+  }
+
+  /** For `Client.receiptOf`. Rows count from 0. */
+  payment(payer: bigint, row: number): Payment {
+    return { kind: "payment", payer, run: this.id.name, row: BigInt(row), ...(this.rows[row] as Row) };
+  }
+
+  #rowsOf(index: number): readonly Row[] {
+    return this.rows.slice(index * BATCH_ROWS, (index + 1) * BATCH_ROWS);
+  }
+}
+
+/** It is proved that a run cannot go on as it is. Whatever it has paid stays paid, and the rest stays payable. */
+export class RunRefused extends Error {
+  constructor(
+    readonly verdict: Verdict,
+    readonly row: number,
+  ) {
+    super(`row ${row} of the run cannot be paid: ${verdict}`);
+  }
+}
+
+export interface Paying extends Trying {
+  /** The batch's payments have the positions just after its receipt's. */
+  readonly onPaid?: (batch: number, entry: Entry) => void;
+}
+
+/**
+ * Pays whatever is unpaid of a run, and ends when the ledger proves that nothing is. It keeps nothing: the ledger pays no
+ * batch twice, so after any failure call it again, on any machine, even while another is at it.
+ */
+export async function payRun(member: Member, run: PaymentRun, paying: Paying = {}): Promise<void> {
+  let unpaid = await checkedUnpaid(member, run, paying);
+  while (unpaid.length > 0) {
+    let isContested = !(await send(member, run, unpaid, paying));
+    // Two who race for every batch would use up the account's allowance for failed actions, so wait while another pays.
+    for (unpaid = await checkedUnpaid(member, run, paying); isContested && unpaid.length > 0; ) {
+      await pause(YIELD_MILLIS * (1 + 2 * Math.random()));
+      const before = unpaid.length;
+      unpaid = await checkedUnpaid(member, run, paying);
+      isContested = unpaid.length < before;
+    }
+  }
+}
+
+async function checkedUnpaid({ client, account }: Member, run: PaymentRun, trying: Trying): Promise<number[]> {
+  // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
+  const [payer] = await client.readNewest([queries.account(account)], trying);
+  const known = (await client.readNewest([queries.run(account, run.id.name)], trying))[0]?.value;
+  if (known && !equal(RunId.encode(known.id), RunId.encode(run.id))) throw new RunRefused("run differs", 0);
+  const isUnpaid = (batch: number) => !known || hasBit(known.unpaid, batch);
+  let balance = payer?.value?.balance ?? 0n;
+  for (const [row, { recipient, amount }] of run.rows.entries()) {
+    if (!isUnpaid(Math.floor(row / BATCH_ROWS))) continue;
+    if (recipient >= (payer?.accountCount ?? 0n)) throw new RunRefused("no such account", row);
+    balance -= amount;
+    if (balance < 0n) throw new RunRefused("insufficient funds", row);
+  }
+  return run.batches.filter(isUnpaid);
+}
+
+/** False if it had to stop early, because the ledger refused a batch or its number. */
+async function send(member: Member, run: PaymentRun, batches: readonly number[], paying: Paying): Promise<boolean> {
+  // Downward: once the first batch is applied, anything else that signs for the account starts above them all.
+  let number = (await member.takeNumbers(batches.length, paying)) + BigInt(batches.length);
+  const unsent = batches.values();
+  let isStopped = false;
+  const lane = async () => {
+    for (const batch of unsent) {
+      if (isStopped) return;
+      const action = await member.signAs(--number, run.batch(batch));
+      const receipt = await member.client.submit(action, paying).catch((error) => {
+        isStopped = true;
+        if (!(error instanceof ActionClosed)) throw error;
+      });
+      if (receipt?.inclusion.outcome.verdict === "done") paying.onPaid?.(batch, { action, receipt });
+      else isStopped = true;
+    }
+  };
+  await Promise.all(Array.from({ length: BATCHES_IN_FLIGHT }, lane));
+  return !isStopped;
+}
