@@ -12,7 +12,7 @@ class ArchitectureTest {
     private static final List<String> MODULES =
             List.of("protocol", "hashgraph", "ledger", "replica", "client", "node", "lab", "cli");
     private static final List<String> REPLICAS_PARTS =
-            List.of("wire", "host", "peers", "mempool", "certify", "sync", "dag");
+            List.of("wire", "host", "peers", "fetch", "mempool", "certify", "sync", "dag", "verify", "create");
     private static final String[] STATE_MACHINES = {
         "coop.tidewater.hashgraph..", "coop.tidewater.client.failover..", "coop.tidewater.replica.."
     };

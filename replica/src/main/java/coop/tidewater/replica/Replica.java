@@ -1,5 +1,9 @@
 package coop.tidewater.replica;
 
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -10,24 +14,27 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.Certifier;
-import coop.tidewater.replica.dag.EarlySketches;
-import coop.tidewater.replica.dag.Epoch;
+import coop.tidewater.replica.create.DoubleSignGuard;
+import coop.tidewater.replica.dag.NextEpochEvents;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.host.Signer;
 import coop.tidewater.replica.host.Start;
 import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.mempool.AdmissionPolicy;
 import coop.tidewater.replica.mempool.IncomingAction;
 import coop.tidewater.replica.mempool.Mempool;
-import coop.tidewater.replica.peers.Context;
-import coop.tidewater.replica.peers.Durability;
+import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.Tempo;
+import coop.tidewater.replica.peers.Reputation;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.sync.BlockSync;
 import coop.tidewater.replica.sync.ChunkFetcher;
 import coop.tidewater.replica.sync.SnapshotSync;
@@ -36,6 +43,7 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -49,29 +57,23 @@ import java.util.SplittableRandom;
  * gathers the certificate that receipts hang from.
  */
 public final class Replica {
-    /** A round that takes longer than this means that no supermajority is in reach. */
-    private static final int STALL_MILLIS = 5_000;
 
-    /** When a block waits longer than this for its certificate, shares may have been lost. */
-    private static final int MAX_BACKLOG_MILLIS = 1_000;
-
-    /** A refused client waits, and then asks several nodes. So clients are refused for a delay that is not this node's
-     * own doing, blocks still to fetch, only when it is this long. */
-    private static final int MAX_LAG_MILLIS = 3_000;
-
-    private static final int MAX_SLEEP_MILLIS = 50;
-
-    /** What an event takes on the wire beside its parents and its payload, roughly. */
-    private static final int SKETCH_OVERHEAD_BYTES = 250;
-
-    private final Context context;
+    private final ReplicaSettings settings;
+    private final SignatureChecks signatures;
+    private final Effects effects;
+    private final Clock clock;
+    private final Counters counters = new Counters();
+    private final Tempo tempo = new Tempo();
+    private final Durability durability;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Mempool mempool;
     private final Certifier certifier;
     private final BlockSync blockSync;
-    private final SnapshotSync leap;
-    private final ChunkFetcher pieces;
-    private final SyncServer supply;
-    private final Mempool mempool;
-    private final EarlySketches earlySketches = new EarlySketches();
+    private final SnapshotSync snapshotSync;
+    private final ChunkFetcher chunks;
+    private final SyncServer syncServer;
+    private final NextEpochEvents nextEpochEvents = new NextEpochEvents();
 
     /** Events from the log that belong to epochs which the ledger has not reached again yet. */
     private final List<Event> logged;
@@ -79,111 +81,96 @@ public final class Replica {
     private Epoch epoch;
     private boolean diskIsOriginal;
     private boolean wasCurrent;
+    private long sweepMillis;
 
     /** Replays the event log, so effects begin at once. */
-    public Replica(Start start, ReplicaSettings settings, Signer notary, Clock clock, Effects effects) {
-        var random = new SplittableRandom(start.seed());
-        context = new Context(
-                start.network(),
-                start.self(),
-                settings,
-                notary,
-                clock,
-                effects,
-                new Peers(start.roster(), start.self(), random),
-                new Tempo(),
-                new Durability(effects),
-                random,
-                new Counters());
-        certifier = new Certifier(context, start.certified(), start.roster());
+    public Replica(Start start, ReplicaSettings settings, Signer signer, Clock clock, Effects effects) {
+        this.settings = settings;
+        this.effects = effects;
+        this.clock = clock;
+        signatures = new SignatureChecks(start.network(), signer);
+        durability = new Durability(effects);
+        peers = new Peers(
+                start.roster(), start.self(), new Reputation(clock, counters), new SplittableRandom(start.seed()));
+        sendQueue = new SendQueue(effects, clock, new LinkEstimate(clock));
+        mempool = new Mempool(peers, sendQueue, clock, counters, effects, tempo, settings.mempoolBytes());
+        certifier = new Certifier(
+                signatures, durability, peers, sendQueue, effects, clock, counters, start.certified(), start.roster());
         if (!start.hasState()) {
             certifier.suspend();
         }
-        blockSync = new BlockSync(context, certifier);
-        leap = new SnapshotSync(context, certifier);
-        long linkBytesPerSecond = settings.paceOf(start.roster()).uplinkBytesPerSecond();
-        pieces = new ChunkFetcher(context, linkBytesPerSecond);
-        mempool = new Mempool(context);
-        supply = new SyncServer(context, mempool.uplink());
+        blockSync = new BlockSync(certifier, settings, peers, sendQueue, clock, counters);
+        snapshotSync = new SnapshotSync(settings, peers, effects, counters, certifier, signatures, sendQueue, clock);
+        chunks = new ChunkFetcher(peers, sendQueue, effects, clock, counters);
+        syncServer = new SyncServer(effects, sendQueue);
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
-        epoch = begin(start.roster(), false);
+        epoch = beginEpoch(false);
     }
 
     /** A link to this key's holder is up. A link that replaces another is a disconnection followed by a connection. */
     public void connected(int peer, PublicKey key) {
-        context.peers().connected(peer, key);
+        peers.connected(peer, key);
         epoch.greet(peer);
         certifier.resendShares(peer);
     }
 
     public void disconnected(int peer) {
-        context.peers().disconnected(peer);
-        supply.disconnected(peer);
+        peers.disconnected(peer);
+        sendQueue.disconnected(peer);
+        chunks.disconnected(peer);
+        syncServer.disconnected(peer);
         blockSync.disconnected(peer);
     }
 
     public void receive(int peer, Message message) {
-        if (!context.peers().isConnected(peer)) {
+        if (!peers.isConnected(peer)) {
             return;
         }
+        if (!(message instanceof Message.Piece)) {
+            chunks.yieldTo(message.sizeBytes());
+        }
         switch (message) {
-            case Vouch vouch -> epoch.vouching().receive(peer, vouch);
-            case CompactEvent sketch -> {
-                pieces.yieldTo(SKETCH_OVERHEAD_BYTES
-                        + sketch.parentCount()
-                        + sketch.payload().sizeBytes());
-                if (sketch.epoch() == epoch.roster().epoch() + 1
-                        && epoch.roster().creatorOf(peer) >= 0) {
-                    earlySketches.keep(peer, sketch, epoch.roster().size());
+            case Vouch vouch -> epoch.vouching.receive(peer, vouch);
+            case CompactEvent event -> {
+                if (event.epoch() == epoch.roster.epoch() + 1 && epoch.roster.creatorOf(peer) >= 0) {
+                    nextEpochEvents.keep(peer, event, epoch.roster.size());
                 }
-                epoch.receive(peer, sketch);
+                epoch.receive(peer, event);
             }
-            case Message.ForkAlert warning -> epoch.receive(peer, warning);
-            case Message.Pull pull -> epoch.serve(peer, pull);
+            case Message.ForkAlert alert -> epoch.buffer.alerted(peer, alert.proof());
+            case Message.Pull pull -> epoch.gossip.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo ->
-                context.peers()
-                        .get(peer)
-                        .tripOfEcho(echo.token(), context.nowMillis())
-                        .ifPresent(millis -> mempool.uplink().sawEcho(peer, millis));
-
-            case Message.ForwardBatch parcel -> mempool.cargo().askedToCarry(peer, parcel, epoch.isAuthoring());
+                peers.get(peer)
+                        .tripOfEcho(echo.token(), clock.nowMillis())
+                        .ifPresent(millis -> sendQueue.link().sawEcho(peers.get(peer), millis));
+            case Message.ForwardBatch batch -> mempool.cargo().askedToCarry(peer, batch, epoch.isCreating());
             case Message.Declined declined -> mempool.declined(peer, declined.number());
             case Message.Share share -> {
-                context.peers()
-                        .claims(
-                                peer,
-                                share.certifiedHeight(),
-                                certifier.certified().height());
+                peers.claims(
+                        peer, share.certifiedHeight(), certifier.certified().height());
                 certifier.receive(peer, share);
             }
-            case Message.Request request -> supply.receive(peer, request);
-            case Message.Slice slice -> {
-                pieces.yieldTo(slice.bytes().length);
-                blockSync.receive(peer, slice);
-            }
-            case Message.Blocks blocks -> {
-                pieces.yieldTo(blocks.sizeBytes());
-                blockSync.receive(peer, blocks);
-            }
-            case Message.Offer offer -> leap.receive(peer, offer);
-            case Message.Epochs epochs -> leap.receive(epochs);
-            case Message.Piece piece -> pieces.receive(peer, piece);
+            case Message.Request request -> syncServer.receive(peer, request);
+            case Message.Slice slice -> blockSync.receive(peer, slice);
+            case Message.Blocks blocks -> blockSync.receive(peer, blocks);
+            case Message.Offer offer -> snapshotSync.receive(peer, offer);
+            case Message.Epochs epochs -> snapshotSync.receive(peer, epochs);
+            case Message.Piece chunk -> chunks.receive(peer, chunk);
         }
     }
 
     private void receiveStatus(int peer, Message.Status status) {
-        if (!context.peers().get(peer).maySendStatus(context.nowMillis())) {
-            context.counters().add(Mark.MESSAGES_OVER_LIMIT);
+        if (!peers.get(peer).maySendStatus(clock.nowMillis())) {
+            counters.add(Mark.MESSAGES_OVER_LIMIT);
             return;
         }
-        context.effects().send(peer, new Message.Echo(status.token()));
-        context.peers()
-                .claims(peer, status.certifiedHeight(), certifier.certified().height());
-        context.peers().get(peer).claimsEpoch(status.epoch());
+        sendQueue.send(peer, new Message.Echo(status.token()));
+        peers.claims(peer, status.certifiedHeight(), certifier.certified().height());
+        peers.get(peer).claimsEpoch(status.epoch());
         epoch.receive(peer, status);
-        if (certifier.backlogMillis() > MAX_BACKLOG_MILLIS) {
+        if (certifier.backlogMillis() > SLOW_MILLIS) {
             certifier.resendShares(peer);
         }
     }
@@ -206,11 +193,12 @@ public final class Replica {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
-        if (!isCurrent() || blockSync.lagMillis() > MAX_LAG_MILLIS) {
-            return context.peers().reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
+        // A refused client waits, and then asks several nodes. So a short lag is no reason to refuse it.
+        if (!isCurrent() || blockSync.lagMillis() > STALL_MILLIS) {
+            return peers.reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
         }
-        long quietMillis = context.nowMillis() - Math.max(epoch.advancedMillis(), certifier.certifiedMillis());
-        if (!context.peers().reachSupermajority() || quietMillis > STALL_MILLIS) {
+        long quietMillis = Math.min(epoch.tips.roundAgeMillis(), clock.nowMillis() - certifier.certifiedMillis());
+        if (!peers.reachSupermajority() || quietMillis > STALL_MILLIS) {
             return Submission.STALLED;
         }
         return Submission.TAKEN;
@@ -223,12 +211,12 @@ public final class Replica {
 
     /** The processor has been this busy, from 0 to 1, for this long. A node that never says so keeps its full pace. */
     public void wasBusy(double share, long forMillis) {
-        context.tempo().wasBusy(share, forMillis);
+        tempo.wasBusy(share, forMillis);
     }
 
     /** Answers {@link Effects#check}. */
     public void foundGood(EventRef event) {
-        epoch.vouching().foundGood(event);
+        epoch.vouching.foundGood(event);
     }
 
     /** Answers {@link Effects#screen} with the parcel's well-signed items. */
@@ -238,7 +226,7 @@ public final class Replica {
 
     /** Answers {@link Effects#sync}. A later mark stands for the earlier ones too. */
     public void synced(long mark) {
-        context.durability().synced(mark);
+        durability.synced(mark);
     }
 
     /** Answers {@link Effects#apply} and {@link Effects#replay}, with the roster of the block after this one. */
@@ -248,83 +236,118 @@ public final class Replica {
 
     /** Answers {@link Effects#serve}. */
     public void served(int peer, Message.Answer answer) {
-        supply.served(peer, answer);
+        syncServer.served(peer, answer);
     }
 
     void lacks(Shortfall shortfall) {
-        pieces.need(shortfall);
+        chunks.need(shortfall);
     }
 
     void checked(int peer, Message.Piece piece, Delivery delivery) {
-        pieces.checked(peer, piece, delivery);
+        chunks.checked(peer, piece, delivery);
     }
 
     void restored(BlockHeader snapshot, Applied head) {
-        leap.restored(snapshot, head);
+        snapshotSync.restored(snapshot, head);
     }
 
     /** Does what is due, and returns the time at which to call again if no input comes before. */
     public long tick() {
         certifier.tick();
-        if (!certifier.roster().equals(epoch.roster())) {
+        if (!certifier.roster().equals(epoch.roster)) {
             enterNextEpoch();
         }
-        leap.tick();
-        blockSync.tick();
-        pieces.tick(blockSync.isBusy());
+        if (clock.nowMillis() >= sweepMillis) {
+            sweepMillis = clock.nowMillis() + SWEEP_MILLIS;
+            sendQueue.link().sweep(peers.reachSupermajority());
+            snapshotSync.sweep();
+            blockSync.sweep();
+            epoch.sweep(blockSync);
+        }
         if (blockSync.isCurrent() && !wasCurrent) {
             // Peers that have stopped pushing to this node start again when they hear how close it is.
-            context.peers().seated().forEach(peer -> epoch.sendStatus(peer.id));
+            peers.seated().forEach(peer -> epoch.gossip.sendStatus(peer.id));
         }
         wasCurrent = blockSync.isCurrent();
-        long dueMillis = Math.min(epoch.tick(blockSync), supply.tick());
-        return Math.min(dueMillis, context.nowMillis() + MAX_SLEEP_MILLIS);
+        long dueMillis = Math.min(Math.min(sweepMillis, blockSync.tick()), chunks.tick(blockSync.isBusy()));
+        dueMillis = Math.min(Math.min(dueMillis, epoch.tick(blockSync)), sendQueue.tick());
+        syncServer.tick();
+        return dueMillis;
     }
 
     private void enterNextEpoch() {
-        context.counters().add(Mark.EPOCHS_ENTERED);
-        context.effects().enter(certifier.roster());
+        counters.add(Mark.EPOCHS_ENTERED);
+        effects.enter(certifier.roster());
         mempool.sendAllAgain();
-        // Its log now holds the last thing that it signed, as a restart would find.
-        diskIsOriginal |= epoch.hasPassedItsGate();
-        BlockHeader last = certifier.certified();
-        boolean sawItEnd = last.endsEpoch() && last.epoch() == epoch.roster().epoch();
         Epoch ended = epoch;
-        epoch = begin(certifier.roster(), sawItEnd && ended.wasAuthoringBy(last.round()));
-        epoch.inheritFrom(ended);
-        earlySketches.handOver(epoch::receive);
-        context.peers().seated().forEach(peer -> epoch.greet(peer.id));
+        // Its log now holds the last thing that it signed, as a restart would find.
+        diskIsOriginal |= ended.guard.isOpen();
+        BlockHeader last = certifier.certified();
+        boolean sawItEnd = last.endsEpoch() && last.epoch() == ended.roster.epoch();
+        epoch = beginEpoch(sawItEnd && ended.guard.wasOpenBy(last.round()));
+        // The ended epoch's proofs of forks may not have been ordered.
+        epoch.forks.inheritFrom(ended.forks);
+        nextEpochEvents.handOver(epoch::receive);
+        peers.seated().forEach(peer -> epoch.greet(peer.id));
     }
 
-    private Epoch begin(Roster roster, boolean sawItBegin) {
-        context.peers().enter(roster);
+    private Epoch beginEpoch(boolean sawItBegin) {
+        Roster roster = certifier.roster();
+        peers.enter(roster);
+        tempo.keep(settings.paceOf(roster), roster.size());
+        sendQueue.link().configure(settings.paceOf(roster).uplinkBytesPerSecond());
+        mempool.uplink().pushesTo(roster.size() - 1, roster.size());
         List<Event> events =
                 logged.stream().filter(event -> event.epoch() == roster.epoch()).toList();
         logged.removeIf(event -> event.epoch() <= roster.epoch());
-        return new Epoch(context, roster, certifier, mempool, events, diskIsOriginal, sawItBegin);
+        EventRef newestOwn = events.stream()
+                .map(Event::ref)
+                .filter(event -> event.creator() == roster.creatorOf(peers.self()))
+                .max(Comparator.comparingLong(EventRef::packedSlot))
+                .orElse(null);
+        var guard = new DoubleSignGuard(roster.supermajority(), diskIsOriginal, newestOwn);
+        if (sawItBegin && newestOwn == null) {
+            guard.openFromTheStart();
+        }
+        var begun = new Epoch(
+                settings,
+                certifier,
+                mempool,
+                peers,
+                sendQueue,
+                tempo,
+                durability,
+                signatures,
+                effects,
+                clock,
+                counters,
+                guard);
+        begun.recover(events);
+        return begun;
     }
 
     /** Whoever sees a node answer takes it to be back, and may stop the next. So it answers only once it could sign. */
     private boolean isCurrent() {
-        return blockSync.isCurrent() && !epoch.isBarredFromSigning();
+        return blockSync.isCurrent() && (!epoch.isSeated() || epoch.guard.mayBeCountedOn());
     }
 
     public Progress progress() {
-        Optional<String> amounts = pieces.progress().map(": "::concat);
-        Optional<String> waitingFor = leap.waitingFor()
+        Optional<String> amounts = chunks.progress().map(": "::concat);
+        Optional<String> waitingFor = snapshotSync
+                .waitingFor()
                 .map(snapshot -> snapshot + amounts.orElse(""))
-                .or(() -> epoch.isSeated() ? blockSync.waitingFor() : Optional.empty())
-                .or(epoch::waitingFor)
+                .or(() -> epoch.isSeated() ? blockSync.waitingFor() : Optional.of("a seat in the roster"))
+                .or(epoch.guard::waitingFor)
                 .or(() -> amounts.map("older posts"::concat));
         return new Progress(
-                epoch.roster().epoch(),
-                epoch.graph().highestRound(),
-                epoch.graph().decidedRound(),
+                epoch.roster.epoch(),
+                epoch.graph.highestRound(),
+                epoch.graph.decidedRound(),
                 certifier.certified().height(),
-                context.peers().honestHeight(),
-                context.peers().seated().size(),
-                epoch.graph().size(),
-                epoch.eventsWaiting(),
+                peers.honestHeight(),
+                peers.seated().size(),
+                epoch.graph.size(),
+                epoch.buffer.size(),
                 mempool.sizeBytes(),
                 epoch.isSeated(),
                 isCurrent(),
@@ -332,13 +355,10 @@ public final class Replica {
     }
 
     public GraphSnapshot glimpse() {
-        return GraphSnapshot.of(
-                epoch.graph(),
-                epoch.roster(),
-                id -> id == context.self() || context.peers().isConnected(id));
+        return GraphSnapshot.of(epoch.graph, epoch.roster, id -> id == peers.self() || peers.isConnected(id));
     }
 
     public Counters counters() {
-        return context.counters();
+        return counters;
     }
 }

@@ -124,7 +124,6 @@ final class RandomPlan {
                 dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents(),
                 eventMillis,
                 wide.heartbeatMillis(),
-                dice.oneOf(0, wide.stragglerMillis()),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),
                 uplink,
                 dice.chance(0.9));

@@ -1,5 +1,11 @@
 package coop.tidewater.replica.certify;
 
+import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
+import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -7,8 +13,15 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,17 +35,6 @@ import org.jspecify.annotations.Nullable;
  * block, from a peer; whichever is first is applied, and the other is then only a confirmation.
  */
 public final class Certifier {
-    /** Shares are taken this far beyond the newest certified block. */
-    private static final int MAX_BLOCKS_AHEAD = 256;
-
-    /** Behind a disk that hangs, older ones are given up: whoever needed them has fetched the certificate. */
-    private static final int MAX_OWED_SHARES = 16;
-
-    private static final int USUAL_BLOCKS = 8;
-    private static final int MAX_USUAL_MILLIS = 1_000;
-
-    /** A block that has waited this long may need the shares of those who once sent a wrong one. */
-    private static final int PARDON_MILLIS = 4_000;
 
     /** A block on its way. */
     private static final class Pending {
@@ -65,7 +67,13 @@ public final class Certifier {
     /** A block that was certified before this node's disk let it sign. */
     private record Owed(Applied block, long syncMark) {}
 
-    private final Context context;
+    private final SignatureChecks signatures;
+    private final Durability durability;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Effects effects;
+    private final Clock clock;
+    private final Counters counters;
     private final Shares shares;
 
     /** The blocks above {@link #certified} that the ledger was given, oldest first. */
@@ -78,8 +86,7 @@ public final class Certifier {
 
     private BlockHeader certified;
     private Roster roster;
-    private final List<Message.Share> heldShares = new ArrayList<>();
-    private long heldSinceMillis;
+
     private double usualMillis = 1;
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
@@ -88,12 +95,27 @@ public final class Certifier {
     private boolean isSuspended;
     private boolean wasSuspended;
 
-    public Certifier(Context context, BlockHeader certified, Roster roster) {
-        this.context = context;
-        this.shares = new Shares(context);
+    public Certifier(
+            SignatureChecks signatures,
+            Durability durability,
+            Peers peers,
+            SendQueue sendQueue,
+            Effects effects,
+            Clock clock,
+            Counters counters,
+            BlockHeader certified,
+            Roster roster) {
+        this.signatures = signatures;
+        this.durability = durability;
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.effects = effects;
+        this.clock = clock;
+        this.counters = counters;
+        this.shares = new Shares(signatures, peers, counters);
         this.certified = certified;
         this.roster = roster;
-        this.certifiedMillis = context.nowMillis();
+        this.certifiedMillis = clock.nowMillis();
     }
 
     public BlockHeader certified() {
@@ -132,14 +154,14 @@ public final class Certifier {
 
     /** How long the oldest uncertified block has waited. */
     public long backlogMillis() {
-        return pending.isEmpty() ? 0 : context.nowMillis() - pending.getFirst().beganMillis;
+        return pending.isEmpty() ? 0 : clock.nowMillis() - pending.getFirst().beganMillis;
     }
 
     /** How long the oldest unapplied block has waited. */
     public long unappliedMillis() {
         for (Pending block : pending) {
             if (block.applied == null) {
-                return context.nowMillis() - block.beganMillis;
+                return clock.nowMillis() - block.beganMillis;
             }
         }
         return 0;
@@ -165,7 +187,7 @@ public final class Certifier {
         deferred.addLast(round);
         applyDeferred();
         if (!deferred.isEmpty() && !wasSuspended) {
-            context.effects().halt("invariant C1: round " + round.round() + " was ordered before " + nextRound());
+            effects.halt("invariant C1: round " + round.round() + " was ordered before " + nextRound());
         }
     }
 
@@ -178,9 +200,8 @@ public final class Certifier {
         while (!isSuspended && !deferred.isEmpty() && deferred.getFirst().round() <= nextRound()) {
             OrderedRound round = deferred.removeFirst();
             if (round.round() == nextRound()) {
-                pending.add(
-                        new Pending(context.nowMillis(), context.durability().sync(), round));
-                context.effects().apply(roster, round);
+                pending.add(new Pending(clock.nowMillis(), durability.sync(), round));
+                effects.apply(roster, round);
             }
         }
     }
@@ -209,27 +230,24 @@ public final class Certifier {
     /** Takes a peer's block of the {@linkplain #nextUncertifiedHeight next height}. False if it is forged or incomplete. */
     public boolean fetched(Block block) {
         long offset = block.header().height() - certified.height() - 1;
-        if (!context.isCertified(block.certified(), roster) || (offset == pending.size() && !isWhole(block))) {
+        if (!signatures.isCertified(block.certified(), roster) || (offset == pending.size() && !isWhole(block))) {
             return false;
         }
         if (offset == pending.size()) {
-            pending.add(new Pending(context.nowMillis(), 0, null));
-            context.effects().replay(block);
-            context.counters().add(Mark.BLOCKS_FETCHED);
+            pending.add(new Pending(clock.nowMillis(), 0, null));
+            effects.replay(block);
+            counters.add(Mark.BLOCKS_FETCHED);
         }
         pending.get((int) offset).certified = block.certified();
-        context.counters().add(Mark.CERTIFICATES_FETCHED);
+        counters.add(Mark.CERTIFICATES_FETCHED);
         return true;
     }
 
     private boolean isWhole(Block block) {
         return block.hasItsBody()
                 && block.forgedEvents().stream()
-                        .allMatch(event -> context.signer()
-                                .isEventSignedBy(
-                                        roster.seat(event.header().slot().creator()),
-                                        event.header().hash(context.network()),
-                                        event.signature()));
+                        .allMatch(event -> signatures.isSignedBy(
+                                roster.seat(event.header().slot().creator()), event));
     }
 
     public void applied(BlockHeader header, Roster nextRoster) {
@@ -237,11 +255,11 @@ public final class Certifier {
             return;
         }
         Pending block = pending.get((int) (header.height() - certified.height() - 1));
-        block.applied = new Applied(header, header.hash(context.network()), nextRoster);
+        block.applied = new Applied(header, header.hash(signatures.network()), nextRoster);
     }
 
     public void receive(int peer, Message.Share share) {
-        if (share.height() > certified.height() && share.height() <= certified.height() + MAX_BLOCKS_AHEAD) {
+        if (share.height() > certified.height() && share.height() <= certified.height() + BLOCKS_AHEAD) {
             shares.add(share.height(), peer, share.signature());
         }
     }
@@ -251,30 +269,19 @@ public final class Certifier {
         for (int offset = 0; offset < pending.size(); offset++) {
             BlsSignature share = pending.get(offset).ownShare;
             if (share != null) {
-                context.effects()
-                        .send(peer, new Message.Share(certified.height() + 1 + offset, certified.height(), share));
+                sendQueue.send(peer, new Message.Share(certified.height() + 1 + offset, certified.height(), share));
             }
         }
-    }
-
-    /** Called as an own event goes out, so that they can share its packets. */
-    public void sendShares() {
-        heldShares.forEach(share -> context.effects().broadcast(context.peers().seatedIds(), share));
-        heldShares.clear();
     }
 
     public void tick() {
         applyDeferred();
         signOwed();
         signApplied();
-        if (!heldShares.isEmpty()
-                && context.nowMillis() - heldSinceMillis
-                        >= context.settings().paceOf(roster).shareDelayMillis(roster.size())) {
-            sendShares();
-        }
-        if (backlogMillis() > PARDON_MILLIS && context.nowMillis() - pardonedMillis > PARDON_MILLIS) {
-            pardonedMillis = context.nowMillis();
-            shares.pardon();
+        // A signer that once sent a wrong share may since have been mended, and be needed.
+        if (backlogMillis() > STUCK_MILLIS && clock.nowMillis() - pardonedMillis > STUCK_MILLIS) {
+            pardonedMillis = clock.nowMillis();
+            peers.reputation().pardonAll(Role.SIGNER);
         }
         while (!pending.isEmpty() && !hasDiverged && certifyOldest()) {
             // Each certificate may uncover the next.
@@ -288,36 +295,37 @@ public final class Certifier {
     private void signApplied() {
         for (Pending block : pending) {
             Applied applied = block.applied;
-            if (applied == null || !context.durability().covers(block.syncMark)) {
+            if (applied == null || !durability.covers(block.syncMark)) {
                 return;
             }
             if (block.ownShare == null && block.certified == null && isSeated()) {
                 block.ownShare = share(applied);
-                shares.add(applied.header().height(), context.self(), block.ownShare);
+                shares.add(applied.header().height(), peers.self(), block.ownShare);
             }
         }
     }
 
     /** Liars' shares may have given this node its certificate. A peer that they keep theirs from needs every honest one. */
     private void signOwed() {
-        while (!owed.isEmpty() && context.durability().covers(owed.getFirst().syncMark())) {
+        while (!owed.isEmpty() && durability.covers(owed.getFirst().syncMark())) {
             share(owed.removeFirst().block());
         }
-        while (owed.size() > MAX_OWED_SHARES) {
+        // Behind a disk that hangs, older ones are given up: whoever needed them has fetched the certificate.
+        while (owed.size() > CURRENT_LAG_BLOCKS) {
             owed.removeFirst();
         }
     }
 
     private BlsSignature share(Applied block) {
-        BlsSignature signature = context.signer().signBlock(block.hash());
-        heldSinceMillis = heldShares.isEmpty() ? context.nowMillis() : heldSinceMillis;
-        heldShares.add(new Message.Share(block.header().height(), certified.height(), signature));
+        BlsSignature signature = signatures.signer().signBlock(block.hash());
+        sendQueue.broadcast(
+                peers.seatedIds(), new Message.Share(block.header().height(), certified.height(), signature));
         return signature;
     }
 
     public boolean isSeated() {
-        int creator = roster.creatorOf(context.self());
-        return creator >= 0 && context.signer().holds(roster.seat(creator));
+        int creator = roster.creatorOf(peers.self());
+        return creator >= 0 && signatures.signer().holds(roster.seat(creator));
     }
 
     private boolean certifyOldest() {
@@ -333,18 +341,18 @@ public final class Certifier {
                 return false;
             }
             proof = new CertifiedHeader(applied.header(), certificate.get());
-            selfCertifiedMillis = context.nowMillis();
+            selfCertifiedMillis = clock.nowMillis();
             if (oldest.ownShare == null && isSeated()) {
                 owed.addLast(new Owed(applied, oldest.syncMark));
             }
         } else if (!proof.header().equals(applied.header())) {
             hasDiverged = true;
-            context.effects().diverged(applied.header(), proof);
+            effects.diverged(applied.header(), proof);
             return false;
         }
-        context.effects().certify(proof);
-        long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, MAX_USUAL_MILLIS);
-        usualMillis += (tookMillis - usualMillis) / USUAL_BLOCKS;
+        effects.certify(proof);
+        long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, SLOW_MILLIS);
+        usualMillis += (tookMillis - usualMillis) / SMOOTHING;
         pending.removeFirst();
         moveTo(applied.header(), applied.nextRoster());
         return true;
@@ -352,13 +360,13 @@ public final class Certifier {
 
     private void moveTo(BlockHeader header, Roster nextRoster) {
         certified = header;
-        certifiedMillis = context.nowMillis();
+        certifiedMillis = clock.nowMillis();
         shares.forget(certified.height());
         if (nextRoster.epoch() != roster.epoch()) {
             // Rounds that were ordered after the epoch's last are void, and the ledger has ignored them.
             pending.clear();
             deferred.clear();
-            shares.pardon();
+            peers.reputation().pardonAll(Role.SIGNER);
             roster = nextRoster;
         }
     }

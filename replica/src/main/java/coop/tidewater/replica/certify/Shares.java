@@ -5,8 +5,12 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,29 +20,25 @@ import java.util.Optional;
 
 /** Collects peers' signatures on blocks, and adds a supermajority of them into a certificate. */
 final class Shares {
-    private final Context context;
+    private final SignatureChecks signatures;
+    private final Peers peers;
+    private final Counters counters;
     private final Map<Long, Map<Integer, BlsSignature>> byHeight = new HashMap<>();
 
-    /** Peers that sent a share which did not verify. The rest of theirs are ignored, until they are pardoned. */
-    private final BitSet spoilers = new BitSet();
-
-    Shares(Context context) {
-        this.context = context;
+    Shares(SignatureChecks signatures, Peers peers, Counters counters) {
+        this.signatures = signatures;
+        this.peers = peers;
+        this.counters = counters;
     }
 
     void add(long height, int signer, BlsSignature share) {
-        if (!spoilers.get(signer)) {
+        if (!peers.reputation().isSuspect(signer, Role.SIGNER)) {
             byHeight.computeIfAbsent(height, _ -> new HashMap<>()).putIfAbsent(signer, share);
         }
     }
 
     void forget(long height) {
         byHeight.remove(height);
-    }
-
-    /** A spoiler may since have been mended, or have left its seat to an honest node. */
-    void pardon() {
-        spoilers.clear();
     }
 
     /** Checks only the sum of the shares, since that costs as much as checking one. */
@@ -68,9 +68,9 @@ final class Shares {
     private void findSpoilers(List<Seat> signers, Map<Integer, BlsSignature> shares, Hash block) {
         if (signers.size() == 1) {
             int spoiler = signers.getFirst().id();
-            spoilers.set(spoiler);
+            peers.reputation().report(spoiler, Offence.BAD_SHARE);
             byHeight.values().forEach(others -> others.remove(spoiler));
-            context.counters().add(Mark.SHARES_SPOILED);
+            counters.add(Mark.SHARES_SPOILED);
             return;
         }
         List<Seat> left = signers.subList(0, signers.size() / 2);
@@ -87,6 +87,9 @@ final class Shares {
     private Optional<BlsSignature> verifiedSum(List<Seat> signers, Map<Integer, BlsSignature> shares, Hash block) {
         var chosen = new ArrayList<BlsSignature>(signers.size());
         signers.forEach(seat -> chosen.add(shares.get(seat.id())));
-        return context.signer().aggregate(chosen).filter(sum -> context.signer().isBlockSignedBy(signers, block, sum));
+        return signatures
+                .signer()
+                .aggregate(chosen)
+                .filter(sum -> signatures.signer().isBlockSignedBy(signers, block, sum));
     }
 }

@@ -13,19 +13,19 @@ import java.util.List;
 import java.util.Optional;
 
 /** Makes and checks one epoch's tickets, with the keys that sign blocks. While elections end on time it is idle. */
-public record DrawTickets(Hash network, Roster roster, Signer notary, Counters counters) implements TicketVerifier {
+public record DrawTickets(Hash network, Roster roster, Signer signer, Counters counters) implements TicketVerifier {
     /** What this node's event in that slot must carry. */
     public Optional<DrawTicket> forOwnEvent(Slot slot, Hashgraph graph) {
         if (!graph.needsTicket(slot)) {
             return Optional.empty();
         }
         counters.add(Mark.TICKETS_MADE);
-        return Optional.of(new DrawTicket(notary.signBlock(DrawTicket.message(network, roster, slot.round()))));
+        return Optional.of(new DrawTicket(signer.signBlock(DrawTicket.message(network, roster, slot.round()))));
     }
 
     @Override
     public boolean isGenuine(int creator, long round, DrawTicket ticket) {
-        boolean isGenuine = notary.isBlockSignedBy(
+        boolean isGenuine = signer.isBlockSignedBy(
                 List.of(roster.seat(creator)), DrawTicket.message(network, roster, round), ticket.signature());
         counters.add(isGenuine ? Mark.TICKETS_DRAWN : Mark.TICKETS_FORGED);
         return isGenuine;

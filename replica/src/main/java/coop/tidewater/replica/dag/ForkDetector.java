@@ -1,49 +1,45 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
-import coop.tidewater.replica.mempool.ForwardedActions;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
- * What this node does about those it has caught forking: it stops naming their events, has the proof ordered, and shows
- * the proof to whoever goes on naming them. One that still does is their accomplice, or very slow. That cannot be proved,
- * so its events merely go unnamed for a while.
+ * What this node does about those it has caught forking: it stops building on their events, has the proof ordered, and shows
+ * the proof to whoever goes on building on them. That may be an accomplice or a node that was not shown the fork.
  */
-final class ForkDetector {
-    /** Finders of a fork take turns at this interval, so that the proof is not ordered once for each of them. */
-    private static final int ACCUSATION_TURN_MILLIS = 100;
-
-    /** Nearly everyone finds a fork unaided in this time, and needs no telling. */
-    private static final int DISCOVERY_MILLIS = 500;
-
-    /** Only when both have passed since a peer was told is it expected to know. */
-    private static final int HEEDING_MILLIS = 1_500;
-
-    private static final int HEEDING_ROUNDS = 2;
-
-    private record Telling(long millis, long round) {}
-
-    private record Case(ForkProof proof, long round, Map<Integer, Telling> told) {}
+public final class ForkDetector {
+    private record Caught(ForkProof proof, long round) {}
 
     private record Accusation(ForkProof proof, long dueMillis) {}
 
-    private final Context context;
     private final Roster roster;
     private final Hashgraph graph;
     private final Tips tips;
-    private final ForwardedActions cargo;
-    private final Map<Integer, Case> cases = new HashMap<>();
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final Counters counters;
+    private final Map<Integer, Caught> forkers = new HashMap<>();
 
     /** By creator, of this epoch's forks and of earlier ones. */
     private final Map<Integer, ForkProof> proofs = new HashMap<>();
@@ -51,81 +47,74 @@ final class ForkDetector {
     private final PriorityQueue<Accusation> accusations =
             new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
 
-    ForkDetector(Epoch.Parts parts) {
-        this.context = parts.context();
-        this.roster = parts.roster();
-        this.graph = parts.graph();
-        this.tips = parts.tips();
-        this.cargo = parts.mempool().cargo();
+    public ForkDetector(
+            Roster roster,
+            Hashgraph graph,
+            Tips tips,
+            Peers peers,
+            SendQueue sendQueue,
+            Clock clock,
+            Counters counters) {
+        this.roster = roster;
+        this.graph = graph;
+        this.tips = tips;
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.counters = counters;
     }
 
     /** The proof must hold: one that did not would count as a forgery of this node's. */
-    void caught(ForkProof proof) {
-        long now = context.nowMillis();
-        tips.caughtForking(proof.creator(), now);
-        cases.put(proof.creator(), new Case(proof, graph.highestRound(), new HashMap<>()));
+    public void caught(ForkProof proof) {
+        tips.caughtForking(proof.creator());
+        forkers.put(proof.creator(), new Caught(proof, graph.highestRound()));
         accuse(proof);
-        context.counters().add(Counters.Mark.FORKERS_FOUND);
+        counters.add(Mark.FORKERS_FOUND);
     }
 
     /** A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. */
-    void inheritFrom(ForkDetector earlier) {
+    public void inheritFrom(ForkDetector earlier) {
         earlier.proofs
                 .values()
                 .forEach(proof -> proof.carriedOver(earlier.roster, roster).ifPresent(this::accuse));
     }
 
+    /** The finders of a fork take turns, so that the proof is not ordered once for each of them. */
     private void accuse(ForkProof proof) {
         if (proofs.putIfAbsent(proof.creator(), proof) == null) {
-            long turn = Math.floorMod(roster.creatorOf(context.self()) - proof.creator() - 1, roster.size());
-            accusations.add(new Accusation(proof, context.nowMillis() + turn * ACCUSATION_TURN_MILLIS));
+            long turn = Math.floorMod(roster.creatorOf(peers.self()) - proof.creator() - 1, roster.size());
+            accusations.add(new Accusation(proof, clock.nowMillis() + turn * SWEEP_MILLIS));
         }
     }
 
-    /** Answers an event that names forkers with one proof at most, so that it cannot cost more than it took to send. */
-    void admitted(Event event) {
-        if (cases.isEmpty() || tips.isForker(event.creator())) {
+    /**
+     * Nearly everyone finds a fork unaided within two rounds. An event that builds on a later one of the forker's is answered
+     * with one proof at most, so that it cannot cost more than it took to send.
+     */
+    public void admitted(Event event) {
+        if (forkers.isEmpty() || tips.isForker(event.creator())) {
             return;
         }
-        long now = context.nowMillis();
-        var unheeded = new ArrayList<Case>();
-        boolean namesALongBranch = false;
+        var unheeded = new ArrayList<ForkProof>();
         for (EventRef parent : event.parents()) {
-            Case named = tips.isForker(parent.creator()) ? cases.get(parent.creator()) : null;
-            if (named == null || now - tips.caughtMillis(parent.creator()) < DISCOVERY_MILLIS) {
-                continue;
-            }
-            // Its branch may have come free to this node, but others would have to pull it, an event for each round
-            // trip.
-            namesALongBranch |= parent.round() >= named.round() + HEEDING_ROUNDS;
-            Telling telling = named.told().get(event.creator());
-            if (telling == null) {
-                unheeded.add(named);
-            } else if (now - telling.millis() > HEEDING_MILLIS && event.round() > telling.round() + HEEDING_ROUNDS) {
-                unheeded.add(named);
-                tips.shun(event.creator(), now, Tips.MAX_SHUN_MILLIS);
-                context.counters().add(Counters.Mark.ACCOMPLICES_SHUNNED);
+            Caught forker = tips.isForker(parent.creator()) ? forkers.get(parent.creator()) : null;
+            if (forker != null && parent.round() >= forker.round + FRESH_ROUNDS) {
+                unheeded.add(forker.proof);
             }
         }
-        if (namesALongBranch) {
-            tips.shun(event.creator(), now, HEEDING_MILLIS);
-        }
-        if (!unheeded.isEmpty()) {
-            tell(event.creator(), unheeded.get(context.random().nextInt(unheeded.size())));
+        int seat = roster.seat(event.creator()).id();
+        if (!unheeded.isEmpty() && seat != peers.self()) {
+            peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
+            counters.add(Mark.ACCOMPLICES_SHUNNED);
+            sendQueue.send(
+                    seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
         }
     }
 
-    private void tell(int creator, Case unheeded) {
-        long round = Math.max(graph.highestRound(), graph.decidedRound());
-        unheeded.told().putIfAbsent(creator, new Telling(context.nowMillis(), round));
-        if (roster.seat(creator).id() != context.self()) {
-            context.effects().send(roster.seat(creator).id(), new Message.ForkAlert(unheeded.proof()));
-        }
-    }
-
-    void tick() {
-        while (!accusations.isEmpty() && accusations.peek().dueMillis() <= context.nowMillis()) {
-            cargo.add(accusations.remove().proof().toItem());
+    /** Gives the proofs whose turn has come, to be ordered. */
+    public void takeDue(Consumer<Item> order) {
+        while (!accusations.isEmpty() && accusations.peek().dueMillis() <= clock.nowMillis()) {
+            order.accept(accusations.remove().proof().toItem());
         }
     }
 }

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.PACE_SLACK;
+
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
@@ -17,19 +20,17 @@ import org.jspecify.annotations.Nullable;
  * so an event that comes <em>in turn</em> is likely to be everywhere. Any other may have been shown to this node alone.
  */
 final class Pushes {
-    /** A lost packet holds up about this much of a creator's events, which then come at once. */
-    private static final double BURST_SECONDS = 0.4;
 
     private final Hashgraph graph;
-    private final Orphans orphans;
+    private final BufferedEvents buffered;
     private final double eventsPerSecond;
     private final long[] newestSlots;
     private final List<TokenBucket> bursts;
     private final TreeMap<Long, EventRef> contested = new TreeMap<>();
 
-    Pushes(int rosterSize, Pace pace, Hashgraph graph, Orphans orphans) {
+    Pushes(int rosterSize, Pace pace, Hashgraph graph, BufferedEvents buffered) {
         this.graph = graph;
-        this.orphans = orphans;
+        this.buffered = buffered;
         eventsPerSecond = 1000.0 / pace.eventMillis();
         bursts = Stream.generate(TokenBucket::new).limit(rosterSize).toList();
         newestSlots = new long[rosterSize];
@@ -41,31 +42,32 @@ final class Pushes {
     }
 
     /** Notes a push, and tells whether it came in turn. */
-    boolean add(CompactEvent sketch, boolean hasRival, long nowMillis) {
-        EventRef event = sketch.ref();
+    boolean add(CompactEvent compact, boolean hasRival, long nowMillis) {
+        EventRef event = compact.ref();
         newestSlots[event.creator()] = event.packedSlot();
         if (hasRival) {
             contested.put(event.packedSlot(), event);
         }
+        // A lost packet holds up some of a creator's events, which then come at once.
         boolean keepsThePace = bursts.get(event.creator())
-                .take(1, nowMillis, Budgets.OWN_PACES * eventsPerSecond, BURST_SECONDS * eventsPerSecond);
-        return keepsThePace && skipsNothing(sketch);
+                .take(1, nowMillis, PACE_SLACK * eventsPerSecond, eventsPerSecond * LATE_MILLIS / 1000);
+        return keepsThePace && skipsNothing(compact);
     }
 
-    private boolean skipsNothing(CompactEvent sketch) {
-        if (sketch.parentCount() == 0) {
+    private boolean skipsNothing(CompactEvent compact) {
+        if (compact.parentCount() == 0) {
             return true;
         }
-        long before = sketch.parentSlot(0);
-        return Slot.creatorOf(before) != sketch.ref().creator()
+        long before = compact.parentSlot(0);
+        return Slot.creatorOf(before) != compact.ref().creator()
                 || Slot.roundOf(before) < graph.floor()
                 || graph.first(before) != null
-                || !orphans.at(before).isEmpty();
+                || !buffered.at(before).isEmpty();
     }
 
     /**
      * What a forker pushed for this slot, if another of its events had got there first. The pushed one is what most others
-     * hold and name, so it is the best guess for a bare sketch's parent. A wrong guess costs only a pull.
+     * hold and build on, so it is the best guess for a compact event's parent. A wrong guess costs only a pull.
      */
     @Nullable
     EventRef contestedAt(long packedSlot) {

@@ -1,23 +1,21 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.EVENTS_PER_DOUBLING;
+import static coop.tidewater.replica.Tuning.FREE_UNDECIDED_EVENTS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+
 import coop.tidewater.protocol.event.EventRef;
 import java.util.function.LongSupplier;
 
 /**
  * Bounds the graph while an election stays open, when nothing can be pruned. A cap would be a deadlock, since only more
  * events can end the election. So the time between events stretches instead: past a free number of undecided events it
- * doubles with every {@value #EVENTS_PER_DOUBLING} more, and the graph grows by the logarithm of the time.
+ * doubles with every few dozen more, and the graph grows by the logarithm of the time.
  *
  * <p>Each answer is a factor on the usual time, and 1 while rounds are decided. It reads no clock, so a restart or a wrong
  * clock changes nothing.
  */
-final class Slowdown {
-    static final int EVENTS_PER_DOUBLING = 35;
-
-    /** Both are more than an election takes that needs two draws. */
-    private static final int FREE_MILLIS = 5_000;
-
-    private static final int MIN_FREE_EVENTS = 50;
+public final class Slowdown {
 
     private final int self;
     private final int tolerated;
@@ -27,10 +25,10 @@ final class Slowdown {
     private final UndecidedEvents sponsored;
 
     /** @param self this node's place in the roster, or -1 */
-    Slowdown(int rosterSize, int tolerated, int self, int usualEventMillis, LongSupplier decidedRound) {
+    public Slowdown(int rosterSize, int tolerated, int self, int usualEventMillis, LongSupplier decidedRound) {
         this.self = self;
         this.tolerated = tolerated;
-        this.freeEvents = Math.max(MIN_FREE_EVENTS, FREE_MILLIS / usualEventMillis);
+        this.freeEvents = Math.max(FREE_UNDECIDED_EVENTS, STALL_MILLIS / usualEventMillis);
         this.decidedRound = decidedRound;
         this.created = new UndecidedEvents(rosterSize);
         this.sponsored = new UndecidedEvents(rosterSize);
@@ -46,12 +44,17 @@ final class Slowdown {
         created.add(event.creator(), event.creator() == self ? event.round() : undecidedRoundOf(event), weight);
     }
 
+    /** An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full pace. */
+    void buffered(int creator, int change) {
+        created.addUntilFurtherNotice(creator, creator == self ? 0 : change);
+    }
+
     void sponsored(int sponsor, EventRef event, int weight) {
         sponsored.add(sponsor, undecidedRoundOf(event), weight);
     }
 
     /** For this node's own events. While it is above 1 they carry no payload. */
-    double ofOwnEvents() {
+    public double ofOwnEvents() {
         return self < 0 ? 1 : stretch(created.of(self, decidedRound.getAsLong()));
     }
 

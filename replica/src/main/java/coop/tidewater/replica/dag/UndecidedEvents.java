@@ -17,6 +17,10 @@ final class UndecidedEvents {
         totals[creator] += count;
     }
 
+    void addUntilFurtherNotice(int creator, int change) {
+        totals[creator] += change;
+    }
+
     int of(int creator, long decidedRound) {
         return totalsAbove(decidedRound)[creator];
     }

@@ -1,12 +1,17 @@
 /**
- * One roster's graph, and the events that grow it. Start at {@link Epoch}.
+ * One roster's graph, as gossip grows it.
  *
  * <pre>
- * Own events         DoubleSignGuard, EventCreator, Tips, Gossip
- * Peers' events      EventBuffer, Orphans, Orphan, Mismatches, EarlySketches
- * Missing events     Repair, Relays, ServeQuota
- * Their signatures   Vouching, Cases
- * Liars              Budgets, Pushes, ForkDetector
+ * EventBuffer                  which events enter the graph, and when
+ *   BufferedEvents             those that wait for parents
+ *   MissingEvents              what they wait for, and who holds it
+ *   Budgets, Slowdown          who pays for an event, and how fast the graph may grow
+ *   Pushes                     whether an event came from its creator, in order
+ * Tips                         each creator's newest event, and whether to build on it
+ * ForkDetector                 what is done about a proved fork
+ * Gossip, Relays, ServeQuota   what peers are told, and how much they may pull
+ * NextEpochEvents              what peers send who are an epoch ahead
+ * DrawTickets                  the tickets of an election that stays open
  * </pre>
  */
 package coop.tidewater.replica.dag;

@@ -25,6 +25,7 @@ public final class Counters {
         ACCOMPLICES_SHUNNED,
         EVENTS_SPONSORED,
         MESSAGES_OVER_LIMIT,
+        OFFENCES,
         ITEMS_CHECKED,
         ITEMS_CHECKED_LATE,
         ITEMS_TRUSTED,
@@ -47,7 +48,7 @@ public final class Counters {
         PIECES_KEPT,
         PIECE_BYTES_KEPT,
         PIECES_FORGED,
-        PIECES_LATE,
+
         STARTS_FROM_DISK,
         STARTS_AHEAD,
         EPOCHS_ENTERED

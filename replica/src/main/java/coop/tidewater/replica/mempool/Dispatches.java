@@ -1,8 +1,11 @@
 package coop.tidewater.replica.mempool;
 
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +27,6 @@ final class Dispatches {
     /** One that was seen in another's event is given less: a liar may have shown it in an event that nobody names. */
     private static final Patience WATCHED = new Patience(1, 1_000);
 
-    private static final int SHUN_MILLIS = 10_000;
-
     private record Patience(int rounds, int millis) {
         boolean hasRunOut(long roundsPassed, long millisPassed) {
             return roundsPassed > rounds && millisPassed > millis;
@@ -36,15 +37,19 @@ final class Dispatches {
     private record Dispatch(
             @Nullable Peer carrier, List<Outgoing> items, long round, long sentMillis, Patience patience) {}
 
-    private final Context context;
+    private final Peers peers;
+    private final Clock clock;
+    private final Counters counters;
     private final SeenCache sightings;
     private final Consumer<Outgoing> giveBack;
     private final Map<Long, Dispatch> byNumber = new LinkedHashMap<>();
     private final List<Outgoing> newlyWatched = new ArrayList<>();
     private long nextNumber;
 
-    Dispatches(Context context, SeenCache sightings, Consumer<Outgoing> giveBack) {
-        this.context = context;
+    Dispatches(Peers peers, Clock clock, Counters counters, SeenCache sightings, Consumer<Outgoing> giveBack) {
+        this.peers = peers;
+        this.clock = clock;
+        this.counters = counters;
         this.sightings = sightings;
         this.giveBack = giveBack;
     }
@@ -60,14 +65,14 @@ final class Dispatches {
 
     /** The item was not sent, because some event holds it already. */
     void watch(Outgoing item) {
-        context.counters().add(Mark.ITEMS_SIGHTED);
+        counters.add(Mark.ITEMS_SIGHTED);
         newlyWatched.add(item);
     }
 
     private long open(@Nullable Peer carrier, List<Outgoing> items, long round, Patience patience) {
         if (!items.isEmpty()) {
             byNumber.put(
-                    ++nextNumber, new Dispatch(carrier, new ArrayList<>(items), round, context.nowMillis(), patience));
+                    ++nextNumber, new Dispatch(carrier, new ArrayList<>(items), round, clock.nowMillis(), patience));
         }
         return nextNumber;
     }
@@ -101,7 +106,7 @@ final class Dispatches {
             } else if (isLost(dispatch, view) || isOverdue(dispatch, view)) {
                 open.remove();
                 if (dispatch.carrier() != null) {
-                    dispatch.carrier().shunUntil(context.nowMillis() + SHUN_MILLIS);
+                    peers.reputation().report(dispatch.carrier().id, Offence.LOST_FORWARD);
                 }
                 dispatch.items().reversed().forEach(giveBack);
             }
@@ -110,7 +115,7 @@ final class Dispatches {
 
     private boolean isLost(Dispatch dispatch, Mempool.View view) {
         return dispatch.patience()
-                .hasRunOut(view.certifiedRound() - dispatch.round(), context.nowMillis() - dispatch.sentMillis());
+                .hasRunOut(view.certifiedRound() - dispatch.round(), clock.nowMillis() - dispatch.sentMillis());
     }
 
     private boolean isOverdue(Dispatch dispatch, Mempool.View view) {
@@ -118,7 +123,7 @@ final class Dispatches {
         if (carrier == null) {
             return false;
         }
-        long spareMillis = context.nowMillis() - dispatch.sentMillis() - carrier.roundTripMillis();
+        long spareMillis = clock.nowMillis() - dispatch.sentMillis() - carrier.roundTripMillis();
         boolean isLate = view.isAuthoring() && OVERDUE.hasRunOut(view.round() - dispatch.round(), spareMillis);
         return (isLate || !carrier.isConnected())
                 && dispatch.items().stream().noneMatch(outgoing -> sightings.contain(outgoing.item));

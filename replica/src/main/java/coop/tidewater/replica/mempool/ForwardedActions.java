@@ -1,9 +1,15 @@
 package coop.tidewater.replica.mempool;
 
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -11,7 +17,11 @@ import java.util.List;
 
 /** Items that this node carries once, in its next event, with no further duty: peers' parcels, and proofs of forks. */
 public final class ForwardedActions {
-    private final Context context;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Effects effects;
+    private final Clock clock;
+    private final Counters counters;
     private final Uplink uplink;
     private final SeenCache sightings;
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
@@ -20,9 +30,20 @@ public final class ForwardedActions {
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
 
-    ForwardedActions(Context context, Uplink uplink, SeenCache sightings) {
+    ForwardedActions(
+            Peers peers,
+            SendQueue sendQueue,
+            Effects effects,
+            Clock clock,
+            Counters counters,
+            Uplink uplink,
+            SeenCache sightings) {
         this.sightings = sightings;
-        this.context = context;
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.effects = effects;
+        this.clock = clock;
+        this.counters = counters;
         this.uplink = uplink;
     }
 
@@ -50,24 +71,23 @@ public final class ForwardedActions {
                 : new Message.ForwardBatch(
                         offered.number(),
                         offered.items().stream().filter(this::isNew).toList());
-        context.counters()
-                .add(Mark.ITEMS_MERGED, offered.items().size() - parcel.items().size());
+        counters.add(Mark.ITEMS_MERGED, offered.items().size() - parcel.items().size());
         if (parcel.items().isEmpty()) {
             return;
         }
-        Peer sender = context.peers().get(peer);
-        long now = context.nowMillis();
-        boolean isHeard = !sender.isDeclined(now) && sender.isCredible(now);
+        Peer sender = peers.get(peer);
+        long now = clock.nowMillis();
+        boolean isHeard = !sender.isDeclined(now) && !peers.reputation().isSuspect(peer, Role.SENDER);
         if (isHeard && isAuthoring && hasRoom() && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
             sizeBytes += parcel.sizeBytes();
             senders.put(parcel, sender);
-            context.effects().screen(parcel);
+            effects.screen(parcel);
         } else {
             if (isHeard) {
                 sender.declineUntil(now + uplink.eventMillis());
             }
-            context.counters().add(Mark.PARCELS_DECLINED);
-            context.effects().send(peer, new Message.Declined(parcel.number()));
+            counters.add(Mark.PARCELS_DECLINED);
+            sendQueue.send(peer, new Message.Declined(parcel.number()));
         }
     }
 
@@ -77,8 +97,9 @@ public final class ForwardedActions {
         wellSigned.stream().filter(item -> parcel.insists() || isNew(item)).forEach(this::add);
         Peer sender = senders.remove(parcel);
         if (sender != null && wellSigned.size() < parcel.items().size()) {
-            sender.offended(parcel.items().size());
-            context.counters().add(Mark.PARCELS_SPOILED);
+            peers.reputation()
+                    .report(sender.id, Offence.BAD_SIGNATURE, parcel.items().size());
+            counters.add(Mark.PARCELS_SPOILED);
         }
     }
 

@@ -1,12 +1,20 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
+
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.Tempo;
+import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +58,10 @@ public final class Mempool {
             boolean isAuthoring,
             Predicate<Peer> isLively) {}
 
-    private final Context context;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final Counters counters;
     private final Map<Item, Outgoing> unsettled = new HashMap<>();
     private final Backlog backlog;
 
@@ -72,12 +83,22 @@ public final class Mempool {
     private long handOnMillis;
     private long reviewMillis;
 
-    public Mempool(Context context) {
-        this.context = context;
-        this.dispatches = new Dispatches(context, sightings, this::sendAgain);
-        this.backlog = new Backlog(context.settings().mempoolBytes());
-        this.uplink = new Uplink(context);
-        this.cargo = new ForwardedActions(context, uplink, sightings);
+    public Mempool(
+            Peers peers,
+            SendQueue sendQueue,
+            Clock clock,
+            Counters counters,
+            Effects effects,
+            Tempo tempo,
+            long memoryBytes) {
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.counters = counters;
+        this.dispatches = new Dispatches(peers, clock, counters, sightings, this::sendAgain);
+        this.backlog = new Backlog(memoryBytes);
+        this.uplink = new Uplink(sendQueue.link(), tempo, clock);
+        this.cargo = new ForwardedActions(peers, sendQueue, effects, clock, counters, uplink, sightings);
     }
 
     public Uplink uplink() {
@@ -104,13 +125,13 @@ public final class Mempool {
     public void add(IncomingAction action) {
         unsettled.computeIfAbsent(action.item(), item -> {
             unsettledBytes += item.encodedBytes();
-            return backlog.add(action, context.nowMillis());
+            return backlog.add(action, clock.nowMillis());
         });
     }
 
     /** Lets out only what can leave soon, since from here on nobody can be overtaken. */
     private void release() {
-        while (backlog.hasDue(context.nowMillis()) && queuedBytes + repeatBytes < uplink.readyBytes()) {
+        while (backlog.hasDue(clock.nowMillis()) && queuedBytes + repeatBytes < uplink.readyBytes()) {
             Outgoing next = backlog.remove(sightings);
             next.meetingsLeft = next.action.isRepeat() ? MAX_MEETINGS : 0;
             if (!next.isSettled) {
@@ -137,8 +158,8 @@ public final class Mempool {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
             outgoing.isSettled = true;
-            uplink.answeredClient();
-            backlog.settled(outgoing.action, context.nowMillis());
+            sendQueue.sentToClients(CLIENT_BYTES_PER_ACTION);
+            backlog.settled(outgoing.action, clock.nowMillis());
             unsettledBytes -= item.encodedBytes();
         }
     }
@@ -156,7 +177,7 @@ public final class Mempool {
         // Now, since copies keep coming while the event waits for the disk.
         sightings.note(payload);
         uplink.spend(payload.sizeBytes());
-        context.counters().add(Mark.ITEMS_CARRIED, payload.count());
+        counters.add(Mark.ITEMS_CARRIED, payload.count());
         return payload;
     }
 
@@ -181,17 +202,17 @@ public final class Mempool {
     }
 
     public void admitted(Peer creator, Event event) {
-        creator.loadBytes.add(context.nowMillis(), event.payload().sizeBytes());
+        creator.loadBytes.add(clock.nowMillis(), event.payload().sizeBytes());
         uplink.sawPayload(event.payload().sizeBytes());
 
-        if (creator.id != context.self()) {
+        if (creator.id != peers.self()) {
             sightings.note(event.payload());
         }
     }
 
     public void declined(int peer, long number) {
         for (Outgoing outgoing : dispatches.recall(peer, number).reversed()) {
-            context.peers().get(peer).fullUntil(context.nowMillis() + FULL_MILLIS);
+            peers.get(peer).fullUntil(clock.nowMillis() + FULL_MILLIS);
             uplink.spendOnParcel(DECLINE_WEIGHT * outgoing.item.encodedBytes());
             requeue(outgoing);
         }
@@ -208,11 +229,11 @@ public final class Mempool {
             return;
         }
         if (++outgoing.attempts == MAX_ATTEMPTS) {
-            context.counters().add(Mark.ITEMS_ABANDONED);
+            counters.add(Mark.ITEMS_ABANDONED);
             settle(outgoing.item);
             return;
         }
-        context.counters().add(Mark.ITEMS_SENT_AGAIN);
+        counters.add(Mark.ITEMS_SENT_AGAIN);
 
         outgoing.meetingsLeft = 0;
         // A node that is only following blocks sees no events, but its carriers do.
@@ -221,7 +242,7 @@ public final class Mempool {
     }
 
     public long tick(View view) {
-        long now = context.nowMillis();
+        long now = clock.nowMillis();
         if (now >= reviewMillis) {
             reviewMillis = now + REVIEW_MILLIS;
             dispatches.review(view);
@@ -256,11 +277,9 @@ public final class Mempool {
                 repeat.item,
                 --repeat.meetingsLeft,
                 view.roster(),
-                id -> id == context.self()
-                        ? view.isAuthoring()
-                        : isFit(context.peers().get(id), view));
-        if (carrier.isPresent() && carrier.getAsInt() != context.self()) {
-            send(List.of(repeat), context.peers().get(carrier.getAsInt()), view);
+                id -> id == peers.self() ? view.isAuthoring() : isFit(peers.get(id), view));
+        if (carrier.isPresent() && carrier.getAsInt() != peers.self()) {
+            send(List.of(repeat), peers.get(carrier.getAsInt()), view);
         } else if (carrier.isPresent() && cargo.hasRoom()) {
             cargo.add(repeat.item);
             dispatches.inOwnEvent(List.of(repeat), view.round());
@@ -270,11 +289,10 @@ public final class Mempool {
     }
 
     private boolean handOn(View view) {
-        long now = context.nowMillis();
-        Peer carrier = context.peers()
-                .choose(
-                        peer -> !peer.isFull(now) && isFit(peer, view) && !uplink.isFull(peer.loadBytes.perSecond(now)),
-                        peer -> peer.roundTripMillis() / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
+        long now = clock.nowMillis();
+        Peer carrier = peers.choose(
+                peer -> !peer.isFull(now) && isFit(peer, view) && !uplink.isFull(peer.loadBytes.perSecond(now)),
+                peer -> peer.roundTripMillis() / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
         if (carrier == null) {
             return false;
         }
@@ -287,7 +305,7 @@ public final class Mempool {
 
     private boolean isFit(Peer carrier, View view) {
         return carrier.isConnected()
-                && !carrier.isShunned(context.nowMillis())
+                && !peers.reputation().isSuspect(carrier.id, Role.FORWARDEE)
                 && view.isLively().test(carrier);
     }
 
@@ -297,8 +315,8 @@ public final class Mempool {
                 items.stream().map(outgoing -> outgoing.item).toList(),
                 items.stream().anyMatch(outgoing -> outgoing.insists));
         uplink.spendOnParcel(parcel.sizeBytes());
-        carrier.loadBytes.add(context.nowMillis(), parcel.sizeBytes());
-        context.effects().send(carrier.id, parcel);
-        context.counters().add(Mark.ITEMS_HANDED_ON, items.size());
+        carrier.loadBytes.add(clock.nowMillis(), parcel.sizeBytes());
+        sendQueue.send(carrier.id, parcel);
+        counters.add(Mark.ITEMS_HANDED_ON, items.size());
     }
 }

@@ -1,5 +1,10 @@
 package coop.tidewater.replica.peers;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
+
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.TokenBucket;
@@ -9,26 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node has learned about another. It steers whom to ask, and never what is ordered. */
 public final class Peer {
-    private static final int ASSUMED_ROUND_TRIP_MILLIS = 200;
-
-    /** Each status costs an answer. This is twice what an honest node sends to all its peers together. */
-    private static final int STATUSES_PER_SECOND = 20;
-
-    private static final int STATUSES_AT_ONCE = 200;
-
-    /** Bad signatures, which no honest peer sends, that are checked before the peer's signatures go unchecked. */
-    private static final int OFFENCES_PER_SECOND = 5;
-
-    private static final int OFFENCES_AT_ONCE = 20;
-
-    /** How long an unanswered pull is held against a peer. */
-    private static final int GRUDGE_MILLIS = 10_000;
-
     private static final int MAX_TOKEN_STEP = 1 << 24;
 
     public final int id;
-    public final TokenBucket pulls = new TokenBucket();
-    public final TokenBucket servedBytes = new TokenBucket();
+
+    /** The payload that its events have been carrying lately. */
+    public final Rate loadBytes = new Rate();
+
+    private final TokenBucket statuses = new TokenBucket();
 
     boolean isConnected;
 
@@ -39,38 +32,27 @@ public final class Peer {
     /** As of its last claim. It has no use for new events yet. */
     boolean isFarBehind;
 
-    long roundTripMillis = ASSUMED_ROUND_TRIP_MILLIS;
-
     /** The certified height that it claims, or -1 if it has not said since it connected. */
     long height = -1;
+
+    /** The epoch of its last status. */
+    long epoch;
+
+    /** When the oldest status that it has not echoed was sent, or -1. */
+    long unechoedMillis = -1;
+
+    private long unechoedToken;
+    private long lastToken;
+    private long roundTripMillis = LATE_MILLIS / 2;
 
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
 
-    /** The epoch of its last status. */
-    long epoch;
-    /** Until then it is passed over, having failed to deliver. */
-    private long shunnedUntilMillis;
-
     /** Until then it has no room for parcels. */
     private long fullUntilMillis;
 
-    /** The payload that its events have been carrying lately. */
-    public final Rate loadBytes = new Rate();
-    /** When the oldest status that it has not echoed was sent, or -1. */
-    long unechoedMillis = -1;
-
     /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
     private long declinedUntilMillis;
-
-    private long unechoedToken;
-    private long lastToken;
-
-    /** When it was first pulled from since it last sent another's event, or -1. */
-    private long unansweredMillis = -1;
-
-    private final TokenBucket statuses = new TokenBucket();
-    private final TokenBucket offences = new TokenBucket();
 
     Peer(int id) {
         this.id = id;
@@ -97,8 +79,17 @@ public final class Peer {
         return roundTripMillis;
     }
 
+    /** A short trip is the truth about the link; a long one may be a passing queue, and counts for less. */
+    void sawRoundTrip(long millis) {
+        roundTripMillis = Math.min(millis, roundTripMillis + Math.ceilDiv(millis - roundTripMillis, SMOOTHING));
+    }
+
     public long height() {
         return height;
+    }
+
+    public long epoch() {
+        return epoch;
     }
 
     public void claimsEpoch(long claimed) {
@@ -111,14 +102,6 @@ public final class Peer {
 
     public long pushedMillis() {
         return pushedMillis;
-    }
-
-    public void shunUntil(long millis) {
-        shunnedUntilMillis = millis;
-    }
-
-    public boolean isShunned(long nowMillis) {
-        return nowMillis < shunnedUntilMillis;
     }
 
     public void fullUntil(long millis) {
@@ -138,33 +121,7 @@ public final class Peer {
     }
 
     public boolean maySendStatus(long nowMillis) {
-        return statuses.take(1, nowMillis, STATUSES_PER_SECOND, STATUSES_AT_ONCE);
-    }
-
-    /** Whether signatures that it sends are worth the cost of checking. */
-    public boolean isCredible(long nowMillis) {
-        return offences.refill(nowMillis, OFFENCES_PER_SECOND, OFFENCES_AT_ONCE) > 0;
-    }
-
-    public void offended(int times) {
-        offences.spend(times);
-    }
-
-    public void pulled(long nowMillis) {
-        unansweredMillis = unansweredForMillis(nowMillis) > 0 ? unansweredMillis : nowMillis;
-    }
-
-    public void passedOnAnEvent() {
-        unansweredMillis = -1;
-    }
-
-    /** What a pull is likely to take. Being near does not help a peer that leaves pulls unanswered. */
-    public long answerMillis(long nowMillis) {
-        return Math.max(roundTripMillis, unansweredForMillis(nowMillis));
-    }
-
-    private long unansweredForMillis(long nowMillis) {
-        return unansweredMillis < 0 || nowMillis - unansweredMillis > GRUDGE_MILLIS ? 0 : nowMillis - unansweredMillis;
+        return statuses.take(1, nowMillis, STATUSES_PER_SECOND, SAVED_SECONDS * STATUSES_PER_SECOND);
     }
 
     /** The token for a status that is about to be sent. Those of one peer ascend, by steps that it cannot foresee. */

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.peers;
 
+import static coop.tidewater.replica.Tuning.CANDIDATES;
+import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -13,24 +16,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The other nodes, by id. */
 public final class Peers {
-    /** A node further behind than this answers no reads and takes no actions. */
-    public static final int MAX_CURRENT_LAG_BLOCKS = 32;
-
-    /** Choosing the best of a few finds a near peer without sending everyone to the same one. */
-    private static final int CANDIDATES = 8;
-
-    private static final int MAX_DRAWS = 4 * CANDIDATES;
 
     private final RandomGenerator random;
+    private final Reputation reputation;
+
+    /** In random order, so that liars cannot line up in it. */
     private final List<Peer> seated = new ArrayList<>();
+
     private @Nullable Peer[] byId = new Peer[0];
     private Roster roster;
     private final int self;
 
-    public Peers(Roster roster, int self, RandomGenerator random) {
+    public Peers(Roster roster, int self, Reputation reputation, RandomGenerator random) {
+        this.reputation = reputation;
         this.roster = roster;
         this.self = self;
         this.random = random;
+    }
+
+    /** The id of this node's seat. */
+    public int self() {
+        return self;
+    }
+
+    public Reputation reputation() {
+        return reputation;
+    }
+
+    /** The source of every random choice among peers. */
+    public RandomGenerator random() {
+        return random;
     }
 
     public void enter(Roster next) {
@@ -38,7 +53,7 @@ public final class Peers {
         seated.clear();
         for (Seat seat : roster.seats()) {
             if (seat.id() != self && get(seat.id()).isConnected) {
-                seated.add(get(seat.id()));
+                seated.add(random.nextInt(seated.size() + 1), get(seat.id()));
             }
         }
     }
@@ -58,7 +73,7 @@ public final class Peers {
     public void connected(int id, PublicKey key) {
         Peer peer = get(id);
         if (!peer.isConnected && roster.creatorOf(id) >= 0) {
-            seated.add(peer);
+            seated.add(random.nextInt(seated.size() + 1), peer);
         }
         peer.isConnected = true;
         peer.key = key;
@@ -90,15 +105,8 @@ public final class Peers {
     }
 
     public void claims(int id, long certifiedHeight, long ownHeight) {
-        get(id).isFarBehind = ownHeight - certifiedHeight > 2L * MAX_CURRENT_LAG_BLOCKS;
+        get(id).isFarBehind = ownHeight - certifiedHeight > 2L * CURRENT_LAG_BLOCKS;
         get(id).height = certifiedHeight;
-    }
-
-    /** A short trip is the truth about the link; a long one may be a passing queue, and counts for less. */
-    public void sawRoundTrip(int id, long millis) {
-        Peer peer = get(id);
-        long sample = Math.max(0, millis);
-        peer.roundTripMillis = Math.min(sample, (3 * peer.roundTripMillis + sample + 3) / 4);
     }
 
     /** A height that more peers claim than can be lying, or -1 if too few have spoken. */
@@ -117,23 +125,13 @@ public final class Peers {
         return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();
     }
 
-    /** The round trip to the farthest node of the nearest supermajority. */
-    public long supermajorityRoundTripMillis() {
-        return seated.stream()
-                .mapToLong(peer -> peer.roundTripMillis)
-                .sorted()
-                .limit(roster.supermajority() - 1L)
-                .max()
-                .orElse(0);
-    }
-
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
     public @Nullable Peer choose(Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;
-        boolean isFew = seated.size() <= MAX_DRAWS;
+
         int first = random.nextInt(Math.max(1, seated.size()));
-        for (int draw = 0, found = 0; draw < Math.min(MAX_DRAWS, seated.size()) && found < CANDIDATES; draw++) {
-            Peer peer = seated.get(isFew ? (first + draw) % seated.size() : random.nextInt(seated.size()));
+        for (int draw = 0, found = 0; draw < seated.size() && found < CANDIDATES; draw++) {
+            Peer peer = seated.get((first + draw) % seated.size());
             if (isFit.test(peer)) {
                 found++;
                 best = best == null || cost.applyAsDouble(peer) < cost.applyAsDouble(best) ? peer : best;

@@ -1,8 +1,9 @@
 package coop.tidewater.replica.peers;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+
 /** An amount per second, averaged over the recent past. */
 public final class Rate {
-    private static final int USUAL_MEMORY_MILLIS = 500;
 
     private final double memoryMillis;
 
@@ -10,7 +11,7 @@ public final class Rate {
     private long recentMillis;
 
     public Rate() {
-        this(USUAL_MEMORY_MILLIS);
+        this(LATE_MILLIS);
     }
 
     public Rate(int memoryMillis) {

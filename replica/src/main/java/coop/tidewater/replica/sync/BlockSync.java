@@ -1,20 +1,33 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
+import static coop.tidewater.replica.Tuning.BLOCK_BYTES_UNDER_WAY;
+import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.STRETCHES_UNDER_WAY;
+import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
+
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.fetch.Fetcher;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -26,104 +39,71 @@ import java.util.TreeMap;
  * that is far behind asks several peers at once, each for another stretch.
  */
 public final class BlockSync {
+    private record Arrival(int peer, Block block) {}
 
-    /** While shares give a certificate this often, peers that are a little ahead are no reason to fetch. */
-    private static final int PATIENCE_MILLIS = 1_000;
-
-    private static final int TIMEOUT_MILLIS = 2_000;
-    private static final int MAX_TIMEOUT_MILLIS = 5_000;
-
-    /** An answer that is arriving at this rate is waited for. To ask another peer would be to fetch it twice. */
-    private static final int MIN_BYTES_PER_MILLI = 1_000;
-
-    /** Longer than a good answer takes at the peak, or a node would be for ever trying out the busy peers. */
-    private static final int ASSUMED_FETCH_MILLIS = 600;
-
-    private static final int SHUN_MILLIS = 5_000;
-    private static final int SURVEY_MILLIS = 20;
-
-    /** The ledger is given no more while it has this many certified blocks still to apply. */
-    private static final int MAX_UNAPPLIED_BLOCKS = 32;
-
-    private static final int MAX_ASKS = 8;
-    private static final int MIN_ASKS = 3;
-
-    /** Long blocks are asked for in fewer stretches, or they would queue on this node's link, ahead of its gossip. */
-    private static final int MAX_ASKED_BYTES = 10 << 20;
-
-    private static final int MAX_ASKS_PER_PEER = 2;
-    private static final int MAX_BLOCKS_AHEAD = 4096;
-    /** With this much waiting for its turn, only the very next block is asked for or taken. */
-    private static final long MAX_ARRIVED_BYTES = 48 << 20;
-
-    private static final long UNKNOWN = Long.MAX_VALUE;
-
-    /** How a peer has done as a source of blocks. */
-    private static final class Source {
-        /** Requests that it has not answered, in time or late. */
-        long blocksOwed;
-
-        /** How long it last took to answer one. */
-        long fetchMillis = ASSUMED_FETCH_MILLIS;
-
-        /** Those that it has failed since it last gave a genuine block. */
-        long fetchesFailed;
-    }
-
-    private record Ask(Peer peer, int count, long millis, long dueMillis) {}
-
-    private record Arrival(Peer peer, Block block) {}
-
-    private final Context context;
     private final Certifier certifier;
-    /** By the first height of each stretch. */
-    private final NavigableMap<Long, Ask> asks = new TreeMap<>();
+    private final ReplicaSettings settings;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final Counters counters;
+
+    /** Its items are the first heights of the {@link #stretches}. */
+    private final Fetcher<Long> fetcher;
+
+    /** How many blocks are wanted from each first height on. */
+    private final NavigableMap<Long, Integer> stretches = new TreeMap<>();
+
     /** By height, and not checked yet. */
     private final NavigableMap<Long, Arrival> arrivals = new TreeMap<>();
 
-    private final Map<Integer, Source> sources = new HashMap<>();
-    private final Slices slices = new Slices(this::isAwaited);
-
+    private final Slices slices;
     private long arrivedBytes;
     private double usualBlockBytes = Message.Blocks.TARGET_BYTES / 4.0;
-    private long surveyedMillis = -SURVEY_MILLIS;
     private long honestHeight = -1;
-    /** Where the network stood when this node started. */
-    private long startingLine = UNKNOWN;
 
-    public BlockSync(Context context, Certifier certifier) {
-        this.context = context;
+    /** Where the network stood when this node started. */
+    private OptionalLong startingLine = OptionalLong.empty();
+
+    public BlockSync(
+            Certifier certifier,
+            ReplicaSettings settings,
+            Peers peers,
+            SendQueue sendQueue,
+            Clock clock,
+            Counters counters) {
         this.certifier = certifier;
+        this.settings = settings;
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.counters = counters;
+        this.fetcher = new Fetcher<>(
+                new Fetcher.Policy(SLOW_MILLIS, 1, 2),
+                height -> peer -> peer.height() >= height,
+                this::ask,
+                peers,
+                clock);
+        this.slices = new Slices(fetcher::awaits);
     }
 
     public boolean isCurrent() {
         return honestHeight >= 0
-                && certifier.certified().height() >= startingLine
+                && certifier.certified().height() >= startingLine.orElse(Long.MAX_VALUE)
                 && !certifier.isSuspended()
-                && lagBlocks() <= Peers.MAX_CURRENT_LAG_BLOCKS;
+                && lagBlocks() <= CURRENT_LAG_BLOCKS;
     }
 
     /** Whether the peers still hold the events of every round that this node lacks. If not, only blocks can help it. */
     public boolean isNear() {
-        int depth = context.settings().rulesOf(certifier.roster()).depth();
-        return isCurrent() && honestHeight - certifier.nextHeight() < depth;
-    }
-
-    /**
-     * A node cannot tell whether its disk is old, so after each start it is allowed no lag until it has caught up once. Nor is
-     * the word of a few peers enough, since one that is stale itself would set the line. The line only ever falls: it must not
-     * run ahead of the node, nor stay at a block that a loss of power has taken from the peers.
-     */
-    private void survey() {
-        honestHeight = context.peers().honestHeight();
-        if (honestHeight >= 0 && context.peers().haveEnoughClaimedAHeight()) {
-            startingLine = Math.min(startingLine, honestHeight);
-        }
+        return isCurrent()
+                && honestHeight - certifier.nextHeight()
+                        < settings.rulesOf(certifier.roster()).depth();
     }
 
     /** Whether it needs the link for blocks. */
     public boolean isBusy() {
-        return !certifier.isSuspended() && lagBlocks() > MAX_ASKS;
+        return !certifier.isSuspended() && lagBlocks() > STRETCHES_UNDER_WAY;
     }
 
     /** Roughly how far this node is behind an honest peer. */
@@ -131,12 +111,12 @@ public final class BlockSync {
         return (long) Math.ceil(Math.max(0, lagBlocks()) * certifier.usualMillis());
     }
 
-    public long lagBlocks() {
+    private long lagBlocks() {
         return honestHeight - certifier.certified().height();
     }
 
     public Optional<String> waitingFor() {
-        if (honestHeight < 0 || startingLine == UNKNOWN) {
+        if (honestHeight < 0 || startingLine.isEmpty()) {
             return Optional.of("more peers to answer");
         }
         return isCurrent()
@@ -145,45 +125,55 @@ public final class BlockSync {
                         .formatted(lagBlocks(), (long) (lagBlocks() * usualBlockBytes / 1e6)));
     }
 
-    public void tick() {
-        long now = context.nowMillis();
-        handOver();
-        if (now - surveyedMillis < SURVEY_MILLIS) {
-            return;
+    /**
+     * A node cannot tell whether its disk is old, so after each start it is allowed no lag until it has caught up once. Nor is
+     * the word of a few peers enough, since one that is stale itself would set the line. The line only ever falls: it must not
+     * run ahead of the node, nor stay at a block that a loss of power has taken from the peers.
+     */
+    public void sweep() {
+        honestHeight = peers.honestHeight();
+        if (honestHeight >= 0 && peers.haveEnoughClaimedAHeight()) {
+            startingLine = OptionalLong.of(Math.min(startingLine.orElse(Long.MAX_VALUE), honestHeight));
         }
-        surveyedMillis = now;
-        survey();
-        for (Ask ask : List.copyOf(asks.values())) {
-            if (!ask.peer.isConnected() || now > ask.dueMillis) {
-                shun(ask.peer);
-            }
-        }
-        fetchIfBehind();
+        wantWhatIsLacking();
     }
 
-    private void fetchIfBehind() {
-        boolean isKeepingUp = context.nowMillis() - certifier.selfCertifiedMillis() < PATIENCE_MILLIS
-                && isNear()
-                && !context.peers().haveMovedOn();
+    public long tick() {
+        if (handOver()) {
+            wantWhatIsLacking();
+        }
+        return fetcher.tick();
+    }
+
+    private void wantWhatIsLacking() {
         long next = certifier.nextUncertifiedHeight();
+        // While shares give certificates, peers that are a little ahead are no reason to fetch.
+        boolean isKeepingUp =
+                clock.nowMillis() - certifier.selfCertifiedMillis() < SLOW_MILLIS && isNear() && !peers.haveMovedOn();
         // One peer's claim is enough to ask for the next: it may be the only honest node that holds the certificate.
-        long last = arrivedBytes > MAX_ARRIVED_BYTES ? next : Math.clamp(honestHeight, next, next + MAX_BLOCKS_AHEAD);
-        if (isKeepingUp || certifier.isSuspended()) {
-            return;
-        }
-        int maxAsks = Math.clamp((long) (MAX_ASKED_BYTES / usualBlockBytes), MIN_ASKS, MAX_ASKS);
-        long height = firstUnaskedFrom(next);
-        while (height <= last && (height == next || asks.size() < maxAsks) && ask(height)) {
-            height = firstUnaskedFrom(height);
+        boolean isNeeded = !isKeepingUp
+                && !certifier.isSuspended()
+                && peers.seated().stream().anyMatch(peer -> peer.height() >= next);
+        stretches.entrySet().removeIf(stretch -> !isNeeded || stretch.getKey() + stretch.getValue() <= next);
+        fetcher.cancelIf(height -> !stretches.containsKey(height));
+        long last = arrivedBytes > UNCHECKED_BYTES / 2
+                ? next
+                : Math.clamp(honestHeight, next, next + (long) STRETCHES_UNDER_WAY * BLOCKS_AHEAD);
+        int most = Math.clamp((long) (BLOCK_BYTES_UNDER_WAY / usualBlockBytes), 2, STRETCHES_UNDER_WAY);
+        for (long height = firstUnwantedFrom(next);
+                isNeeded && height <= last && (height == next || stretches.size() < most);
+                height = firstUnwantedFrom(height)) {
+            stretches.put(height, lengthOfStretchFrom(height));
+            fetcher.want(height, 0);
         }
     }
 
-    private long firstUnaskedFrom(long from) {
+    private long firstUnwantedFrom(long from) {
         long height = from;
         while (true) {
-            Map.Entry<Long, Ask> before = asks.floorEntry(height);
-            if (before != null && height < before.getKey() + before.getValue().count) {
-                height = before.getKey() + before.getValue().count;
+            Map.Entry<Long, Integer> before = stretches.floorEntry(height);
+            if (before != null && height < before.getKey() + before.getValue()) {
+                height = before.getKey() + before.getValue();
             } else if (arrivals.containsKey(height)) {
                 height++;
             } else {
@@ -192,132 +182,87 @@ public final class BlockSync {
         }
     }
 
-    private boolean ask(long height) {
-        long now = context.nowMillis();
-        Peer peer = context.peers()
-                .choose(
-                        any -> any.height() >= height && !any.isShunned(now) && asksOf(any) < MAX_ASKS_PER_PEER,
-                        this::cost);
-        if (peer == null) {
-            return false;
-        }
+    private int lengthOfStretchFrom(long height) {
         long count =
                 Math.clamp((long) (Message.Blocks.TARGET_BYTES / 2.0 / usualBlockBytes), 1, Message.Blocks.MAX_BLOCKS);
-        for (Long taken : Arrays.asList(asks.higherKey(height), arrivals.higherKey(height))) {
+        for (Long taken : Arrays.asList(stretches.higherKey(height), arrivals.higherKey(height))) {
             count = taken == null ? count : Math.min(count, taken - height);
         }
-        asks.put(height, new Ask(peer, (int) count, now, now + TIMEOUT_MILLIS));
-        sourceOf(peer).blocksOwed++;
-        context.effects().send(peer.id, new Message.Fetch(height, certifier.nextHeight(), (int) count));
-        return true;
+        return (int) count;
     }
 
-    /** By what it has delivered, never by how near it seems: liars could then keep every request among themselves. */
-    private double cost(Peer peer) {
-        Source source = sourceOf(peer);
-        return (source.fetchMillis + 1.0 + source.fetchesFailed * TIMEOUT_MILLIS) * (asksOf(peer) + 1);
-    }
-
-    private Source sourceOf(Peer peer) {
-        return sources.computeIfAbsent(peer.id, _ -> new Source());
-    }
-
-    private long asksOf(Peer peer) {
-        return asks.values().stream().filter(ask -> ask.peer == peer).count();
-    }
-
-    private boolean isAwaited(int peer) {
-        return asksOf(context.peers().get(peer)) > 0;
+    private void ask(Peer peer, long height) {
+        sendQueue.send(peer.id, new Message.Fetch(height, certifier.nextHeight(), stretches.getOrDefault(height, 1)));
     }
 
     public void disconnected(int peer) {
         slices.forget(peer);
+        fetcher.disconnected(peer);
     }
 
-    public void receive(int from, Message.Slice slice) {
-        Peer peer = context.peers().get(from);
-        if (sourceOf(peer).blocksOwed > 0) {
-            slices.keep(from, slice);
-            asks.replaceAll((_, ask) -> ask.peer == peer ? extended(ask, slice.bytes().length) : ask);
+    public void receive(int peer, Message.Slice slice) {
+        if (fetcher.isOwedAnAnswerBy(peer)) {
+            slices.keep(peer, slice);
         }
     }
 
-    /** Not without end, since a slice may be junk. */
-    private static Ask extended(Ask ask, int bytes) {
-        long dueMillis = Math.min(ask.dueMillis + bytes / MIN_BYTES_PER_MILLI, ask.millis + MAX_TIMEOUT_MILLIS);
-        return new Ask(ask.peer, ask.count, ask.millis, dueMillis);
-    }
-
-    /** An answer that comes late is still taken, or a thin link could never catch up. */
-    public void receive(int from, Message.Blocks ending) {
-        Message.Blocks answer = slices.join(from, ending);
-        Peer peer = context.peers().get(from);
-        if (sourceOf(peer).blocksOwed == 0) {
+    public void receive(int peer, Message.Blocks ending) {
+        Message.Blocks answer = slices.join(peer, ending);
+        if (!fetcher.isOwedAnAnswerBy(peer)) {
             return;
         }
-        sourceOf(peer).blocksOwed--;
         if (answer.blocks().isEmpty()) {
-            shun(peer);
+            fetcher.refusedAll(peer);
             return;
         }
         long first = answer.blocks().getFirst().header().height();
-        Ask ask = asks.get(first);
-        if (ask != null && ask.peer == peer) {
-            asks.remove(first);
-            sourceOf(peer).fetchMillis = context.nowMillis() - ask.millis;
-            usualBlockBytes += ((double) answer.sizeBytes() / answer.blocks().size() - usualBlockBytes) / 4;
+        fetcher.received(first, peer);
+        if (stretches.remove(first) != null) {
+            usualBlockBytes += ((double) answer.sizeBytes() / answer.blocks().size() - usualBlockBytes) / SMOOTHING;
         }
         answer.blocks().forEach(block -> keep(new Arrival(peer, block)));
         handOver();
-        fetchIfBehind();
+        wantWhatIsLacking();
     }
 
     private void keep(Arrival arrival) {
         long ahead = arrival.block.header().height() - certifier.nextUncertifiedHeight();
-        boolean fits = ahead == 0 || arrivedBytes + arrival.block.body().length <= 2 * MAX_ARRIVED_BYTES;
+        boolean fits = ahead == 0 || arrivedBytes + arrival.block.body().length <= UNCHECKED_BYTES;
         if (ahead >= 0
-                && ahead <= MAX_BLOCKS_AHEAD
+                && ahead <= (long) STRETCHES_UNDER_WAY * BLOCKS_AHEAD
                 && fits
                 && arrivals.putIfAbsent(arrival.block.header().height(), arrival) == null) {
             arrivedBytes += arrival.block.body().length;
         }
     }
 
-    private void handOver() {
+    /** Gives the certifier the blocks whose turn it is, and tells whether there were any. */
+    private boolean handOver() {
+        int before = arrivals.size();
         while (!arrivals.isEmpty() && !certifier.isSuspended()) {
             long next = certifier.nextUncertifiedHeight();
             long unapplied = next - 1 - certifier.certified().height();
             Arrival first = arrivals.firstEntry().getValue();
             BlockHeader header = first.block.header();
             // The roster for a block of the next epoch is known only once the blocks before it are applied.
-            boolean isEarly = unapplied >= MAX_UNAPPLIED_BLOCKS
+            boolean isEarly = unapplied >= CURRENT_LAG_BLOCKS
                     || (unapplied > 0 && header.epoch() != certifier.roster().epoch());
             if (header.height() > next || (header.height() == next && isEarly)) {
-                return;
+                break;
             }
             drop(header.height());
-            if (header.height() < next) {
-                continue;
-            }
-            if (certifier.fetched(first.block)) {
-                sourceOf(first.peer).fetchesFailed = 0;
-            } else {
-                context.counters().add(Mark.BLOCKS_REJECTED);
-                shun(first.peer);
+            if (header.height() == next && !certifier.fetched(first.block)) {
+                counters.add(Mark.BLOCKS_REJECTED);
+                peers.reputation().report(first.peer, Offence.FORGED_ANSWER);
                 List.copyOf(arrivals.values()).stream()
                         .filter(other -> other.peer == first.peer)
                         .forEach(other -> drop(other.block.header().height()));
             }
         }
+        return arrivals.size() < before;
     }
 
     private void drop(long height) {
         arrivedBytes -= Objects.requireNonNull(arrivals.remove(height)).block.body().length;
-    }
-
-    private void shun(Peer peer) {
-        sourceOf(peer).fetchesFailed++;
-        peer.shunUntil(context.nowMillis() + SHUN_MILLIS);
-        asks.values().removeIf(ask -> ask.peer == peer);
     }
 }

@@ -1,249 +1,168 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.BURST_MILLIS;
+import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
+import static coop.tidewater.replica.Tuning.CHUNKS_PER_PEER;
+import static coop.tidewater.replica.Tuning.CHUNKS_UNDER_WAY;
+import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.fetch.Fetcher;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.TokenBucket;
-import coop.tidewater.replica.peers.Context;
-import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.LinkEstimate;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 
-/**
- * Fetches the pieces that the ledger lacks, from many peers at once. A peer is asked for more as it delivers. What one
- * forges, withholds or is slow with goes to another. The pieces get only what events and blocks leave of the link.
- */
+/** Fetches the chunks of state that the ledger lacks, from many peers at once. They get only what events and blocks leave of the link. */
 public final class ChunkFetcher {
-    static final int MAX_ASKED_PER_PEER = 32;
-
-    /** Asked, or waiting to be checked. */
-    private static final int MAX_UNDER_WAY = 192;
-    /** So many may be under way however busy the link is. */
-    private static final int MIN_UNDER_WAY = 2;
-
-    private static final double SHARE_OF_DOWNLINK = 0.9;
-    private static final int BURST_MILLIS = 50;
-    private static final int USUAL_PIECE_BYTES = 64 << 10;
-
-    private static final int TIMEOUT_MILLIS = 3_000;
-    /** For a piece that holds up everything: an urgent one, or one of the last. */
-    private static final int SHORT_TIMEOUT_MILLIS = 800;
-
-    private static final int REST_WHEN_LACKING_MILLIS = 250;
-    private static final int REST_WHEN_SLOW_MILLIS = 3_000;
-    private static final int REST_WHEN_LYING_MILLIS = 60_000;
-
-    private static final class Source {
-        int asked;
-        int window = 1;
-        /** Also counts those that were given up on: a late piece is still taken, or a thin link would never get one. */
-        long unanswered;
-
-        long restsUntilMillis;
-
-        /** Since it last gave a genuine piece. */
-        long failures;
-    }
-
-    private record Ask(int peer, long millis) {}
-
-    private final Context context;
-    private final double bytesPerSecond;
+    private final Peers peers;
+    private final Effects effects;
+    private final LinkEstimate link;
+    private final Clock clock;
+    private final Counters counters;
+    private final Fetcher<PieceId> fetcher;
     private final TokenBucket downlink = new TokenBucket();
-    private final Map<Integer, Source> sources = new HashMap<>();
     private final SequencedSet<PieceId> unasked = new LinkedHashSet<>();
-    private final Set<PieceId> urgent = new HashSet<>();
-    private final Map<PieceId, Ask> asked = new LinkedHashMap<>();
-    private int unchecked;
-    private double usualBytes = USUAL_PIECE_BYTES;
 
-    private int piecesLeft;
-    private long keptPieces;
+    /** Those that a block is waiting for. */
+    private final Set<PieceId> urgent = new HashSet<>();
+
+    /** Handed to the ledger, which has not said yet whether they are genuine. */
+    private final Set<PieceId> unchecked = new HashSet<>();
+
+    private double usualBytes = Message.Slice.MAX_BYTES;
+    private int chunksLeft;
+    private long keptChunks;
     private long keptBytes;
     private long beganMillis;
 
-    public ChunkFetcher(Context context, long downlinkBytesPerSecond) {
-        this.context = context;
-        this.bytesPerSecond = SHARE_OF_DOWNLINK * downlinkBytesPerSecond;
+    public ChunkFetcher(Peers peers, SendQueue sendQueue, Effects effects, Clock clock, Counters counters) {
+        this.peers = peers;
+        this.effects = effects;
+        this.link = sendQueue.link();
+        this.clock = clock;
+        this.counters = counters;
+        this.fetcher = new Fetcher<>(
+                new Fetcher.Policy(SLOW_MILLIS, 1, CHUNKS_PER_PEER),
+                _ -> _ -> true,
+                (peer, id) -> sendQueue.send(peer.id, new Message.AskPiece(id)),
+                peers,
+                clock);
     }
 
     public void need(Shortfall shortfall) {
         if (shortfall.isAfresh()) {
             unasked.clear();
             urgent.clear();
-            asked.clear();
-            sources.values().forEach(source -> source.asked = 0);
-            keptPieces = 0;
+            unchecked.clear();
+            fetcher.cancelIf(_ -> true);
+            keptChunks = 0;
             keptBytes = 0;
-            beganMillis = context.nowMillis();
+            beganMillis = clock.nowMillis();
         }
-        piecesLeft = shortfall.piecesLeft();
+        chunksLeft = shortfall.piecesLeft();
         unasked.addAll(shortfall.pieces());
         urgent.addAll(shortfall.urgent());
-        shortfall.urgent().stream().filter(id -> !asked.containsKey(id)).forEach(unasked::addFirst);
+        shortfall.urgent().stream().filter(id -> !fetcher.wants(id)).forEach(unasked::addFirst);
     }
 
     /** Something else has come in over the link. */
     public void yieldTo(long bytes) {
-        if (piecesLeft > 0 && balance() > -bytesPerSecond) {
+        if (chunksLeft > 0 && balance() > -link.configuredBytesPerSecond()) {
             downlink.spend(bytes);
         }
     }
 
-    public void receive(int peer, Message.Piece piece) {
-        Source source = sourceOf(peer);
-        if (source.unanswered == 0) {
+    public void disconnected(int peer) {
+        fetcher.disconnected(peer);
+    }
+
+    public void receive(int peer, Message.Piece chunk) {
+        if (!fetcher.isOwedAnAnswerBy(peer)) {
             return;
         }
-        source.unanswered--;
-        Ask ask = asked.get(piece.id());
-        boolean isOnTime = ask != null && ask.peer == peer;
-        if (isOnTime) {
-            release(piece.id());
+        if (chunk.bytes().length == 0) {
+            fetcher.refused(chunk.id(), peer);
+            return;
         }
-        if (piece.bytes().length == 0) {
-            rest(source, REST_WHEN_LACKING_MILLIS);
-            if (isOnTime) {
-                askAgain(piece.id());
-            }
-        } else if (isOnTime || ask != null || unasked.contains(piece.id())) {
-            source.window = Math.min(MAX_ASKED_PER_PEER, source.window + (isOnTime ? 1 : 0));
-            unchecked++;
-            context.effects().keep(peer, piece);
+        boolean isWanted = fetcher.wants(chunk.id());
+        fetcher.received(chunk.id(), peer);
+        if (isWanted) {
+            unchecked.add(chunk.id());
+            effects.keep(peer, chunk);
         }
     }
 
-    public void checked(int peer, Message.Piece piece, Delivery delivery) {
-        unchecked--;
-        PieceId id = piece.id();
+    public void checked(int peer, Message.Piece chunk, Delivery delivery) {
+        PieceId id = chunk.id();
+        boolean isStillLacking = unchecked.remove(id);
         if (delivery == Delivery.FORGED) {
-            context.counters().add(Mark.PIECES_FORGED);
-            rest(sourceOf(peer), REST_WHEN_LYING_MILLIS);
-            if (!asked.containsKey(id)) {
-                askAgain(id);
+            counters.add(Mark.PIECES_FORGED);
+            peers.reputation().report(peer, Offence.FORGED_ANSWER);
+            if (isStillLacking) {
+                fetcher.want(id, 0);
             }
             return;
         }
-        unasked.remove(id);
-        urgent.remove(id);
-        release(id);
+        if (isStillLacking || delivery == Delivery.KEPT) {
+            unasked.remove(id);
+            urgent.remove(id);
+            fetcher.cancel(id);
+        }
         if (delivery == Delivery.KEPT) {
-            sourceOf(peer).failures = 0;
-            context.counters().add(Mark.PIECES_KEPT);
-            context.counters().add(Mark.PIECE_BYTES_KEPT, piece.sizeBytes());
-            usualBytes += (piece.sizeBytes() - usualBytes) / 8;
-            keptBytes += piece.sizeBytes();
-            keptPieces++;
-            piecesLeft--;
+            counters.add(Mark.PIECES_KEPT);
+            counters.add(Mark.PIECE_BYTES_KEPT, chunk.sizeBytes());
+            usualBytes += (chunk.sizeBytes() - usualBytes) / SMOOTHING;
+            keptBytes += chunk.sizeBytes();
+            keptChunks++;
+            chunksLeft--;
         }
     }
 
-    /** @param givesWay whether blocks are more pressing, so that only a trickle of pieces is to be fetched */
-    public void tick(boolean givesWay) {
-        if (!asked.isEmpty()) {
-            giveUpOnLate();
-        }
+    /** @param givesWay whether blocks are more pressing, so that only a trickle of chunks is to be fetched */
+    public long tick(boolean givesWay) {
         while (!unasked.isEmpty() && hasRoomFor(unasked.getFirst(), givesWay)) {
-            Peer peer = context.peers().choose(this::isFit, this::cost);
-            if (peer == null) {
-                return;
-            }
-            ask(peer.id, unasked.removeFirst());
+            fetcher.want(unasked.removeFirst(), 0);
+            yieldTo((long) usualBytes);
         }
+        return Math.min(fetcher.tick(), unasked.isEmpty() ? Long.MAX_VALUE : clock.nowMillis() + BURST_MILLIS);
     }
 
-    private void giveUpOnLate() {
-        boolean isEnding = unasked.isEmpty() && piecesLeft <= asked.size() + unchecked;
-        for (Map.Entry<PieceId, Ask> entry : List.copyOf(asked.entrySet())) {
-            Ask ask = entry.getValue();
-            int timeoutMillis = isEnding || urgent.contains(entry.getKey()) ? SHORT_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
-            if (context.nowMillis() - ask.millis > timeoutMillis
-                    || !context.peers().isConnected(ask.peer)) {
-                context.counters().add(Mark.PIECES_LATE);
-                rest(sourceOf(ask.peer), Math.min(timeoutMillis, REST_WHEN_SLOW_MILLIS));
-                release(entry.getKey());
-                askAgain(entry.getKey());
-            }
-        }
-    }
-
+    /** Two may be under way however busy the link is. */
     private boolean hasRoomFor(PieceId id, boolean givesWay) {
-        int underWay = asked.size() + unchecked;
-        return underWay < MIN_UNDER_WAY
-                || urgent.contains(id)
-                || (!givesWay && underWay < MAX_UNDER_WAY && balance() > 0);
+        int underWay = fetcher.size() + unchecked.size();
+        return underWay < 2 || urgent.contains(id) || (!givesWay && underWay < CHUNKS_UNDER_WAY && balance() > 0);
     }
 
     private double balance() {
-        return downlink.refill(context.nowMillis(), bytesPerSecond, bytesPerSecond * BURST_MILLIS / 1000);
-    }
-
-    private boolean isFit(Peer peer) {
-        Source source = sourceOf(peer.id);
-        return source.asked < source.window && source.restsUntilMillis <= context.nowMillis();
-    }
-
-    /**
-     * Proven peers come first, the nearest until they have their hands full; then untried ones, and those that failed
-     * last. Seeming near earns nothing by itself, or a few liars could take turns to withhold one piece for ever.
-     */
-    private double cost(Peer peer) {
-        Source source = sourceOf(peer.id);
-        return source.window == 1
-                ? (source.failures + 1.0) * TIMEOUT_MILLIS
-                : (peer.roundTripMillis() + 1.0) * (source.asked + 1) / source.window;
-    }
-
-    private void ask(int peer, PieceId id) {
-        sourceOf(peer).asked++;
-        sourceOf(peer).unanswered++;
-        asked.put(id, new Ask(peer, context.nowMillis()));
-        yieldTo((long) usualBytes);
-        context.effects().send(peer, new Message.AskPiece(id));
-    }
-
-    private void release(PieceId id) {
-        Ask ask = asked.remove(id);
-        if (ask != null) {
-            sourceOf(ask.peer).asked--;
-        }
-    }
-
-    private void askAgain(PieceId id) {
-        if (urgent.contains(id)) {
-            unasked.addFirst(id);
-        } else {
-            unasked.addLast(id);
-        }
-    }
-
-    private void rest(Source source, int millis) {
-        source.window = 1;
-        source.failures++;
-        source.restsUntilMillis = Math.max(source.restsUntilMillis, context.nowMillis() + millis);
-    }
-
-    private Source sourceOf(int peer) {
-        return sources.computeIfAbsent(peer, _ -> new Source());
+        double perSecond = (BUSY_LINK_SHARE + MIN_SPARE_SHARE) * link.configuredBytesPerSecond();
+        return downlink.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000);
     }
 
     /** Empty if nothing is lacking. */
     public Optional<String> progress() {
-        if (piecesLeft <= 0) {
+        if (chunksLeft <= 0) {
             return Optional.empty();
         }
         String amounts = "%d MB fetched, about %d MB to go"
-                .formatted(keptBytes / 1_000_000, (long) (piecesLeft * usualBytes / 1e6));
-        long seconds = Math.ceilDiv((context.nowMillis() - beganMillis) * piecesLeft, 1000 * Math.max(1, keptPieces));
-        return Optional.of(keptPieces < MAX_ASKED_PER_PEER ? amounts : amounts + " in " + seconds + " s");
+                .formatted(keptBytes / 1_000_000, (long) (chunksLeft * usualBytes / 1e6));
+        long seconds = Math.ceilDiv((clock.nowMillis() - beganMillis) * chunksLeft, 1000 * Math.max(1, keptChunks));
+        return Optional.of(keptChunks < CHUNKS_PER_PEER ? amounts : amounts + " in " + seconds + " s");
     }
 }

@@ -1,12 +1,18 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.Certifier;
-import coop.tidewater.replica.peers.Context;
-import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.fetch.Fetcher;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,41 +21,52 @@ import java.util.stream.Stream;
 
 /** The rosters after this node's own, each certified by the one before. They are what makes a far block checkable. */
 final class EpochChain {
-    private static final int ASK_MILLIS = 250;
-    private static final int ANSWER_MILLIS = 10_000;
 
-    private final Context context;
+    private final SignatureChecks signatures;
+    private final Peers peers;
     private final Certifier certifier;
     private final List<EpochChange> changes = new ArrayList<>();
-    private long askedMillis = Long.MIN_VALUE / 2;
 
-    EpochChain(Context context, Certifier certifier) {
-        this.context = context;
+    /** Its item is the epoch whose end is wanted. */
+    private final Fetcher<Long> fetcher;
+
+    EpochChain(SignatureChecks signatures, Peers peers, Certifier certifier, SendQueue sendQueue, Clock clock) {
+        this.fetcher = new Fetcher<>(
+                new Fetcher.Policy(LATE_MILLIS, 1, 1),
+                epoch -> peer -> peer.epoch() > epoch,
+                (peer, epoch) -> sendQueue.send(peer.id, new Message.AskEpochs(epoch)),
+                peers,
+                clock);
+        this.signatures = signatures;
+        this.peers = peers;
         this.certifier = certifier;
     }
 
-    /** Whether the roster after this block is known. If not, a peer is asked. */
+    /** Whether the roster after this block is known. If not, it is fetched, for as long as this is asked. */
     boolean reaches(BlockHeader block) {
-        if (newest().epoch() >= block.nextEpoch()) {
-            return true;
+        long known = newest().epoch();
+        fetcher.cancelIf(epoch -> epoch < known);
+        if (known < block.nextEpoch()) {
+            fetcher.want(known, 0);
+            fetcher.tick();
         }
-        if (context.nowMillis() - askedMillis >= ASK_MILLIS) {
-            Peer peer = context.peers()
-                    .choose(
-                            any -> any.height() >= block.height(),
-                            _ -> context.random().nextDouble());
-            if (peer != null) {
-                askedMillis = context.nowMillis();
-                context.effects().send(peer.id, new Message.AskEpochs(newest().epoch()));
-            }
-        }
-        return false;
+        return known >= block.nextEpoch();
     }
 
-    void receive(Message.Epochs answer) {
-        if (context.nowMillis() - askedMillis > ANSWER_MILLIS) {
+    void receive(int peer, Message.Epochs answer) {
+        if (!fetcher.isOwedAnAnswerBy(peer)) {
             return;
         }
+        long asked = newest().epoch();
+        extendBy(peer, answer);
+        if (newest().epoch() > asked) {
+            fetcher.received(asked, peer);
+        } else {
+            fetcher.refused(asked, peer);
+        }
+    }
+
+    private void extendBy(int peer, Message.Epochs answer) {
         for (EpochChange change : answer.changes()) {
             Roster ending = newest();
             if (change.next().epoch() != ending.epoch() + 1) {
@@ -59,7 +76,8 @@ final class EpochChain {
                             .header()
                             .nextRoster()
                             .equals(Optional.of(change.next().hash()))
-                    || !context.isCertified(change.lastBlock(), ending)) {
+                    || !signatures.isCertified(change.lastBlock(), ending)) {
+                peers.reputation().report(peer, Offence.FORGED_ANSWER);
                 return;
             }
             changes.add(change);
@@ -75,7 +93,7 @@ final class EpochChain {
         return block.header().equals(certifier.certified())
                 || (roster.isPresent()
                         && block.certified()
-                                .filter(header -> context.isCertified(header, roster.get()))
+                                .filter(header -> signatures.isCertified(header, roster.get()))
                                 .isPresent());
     }
 

@@ -1,9 +1,14 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,30 +21,32 @@ import java.util.stream.Stream;
 
 /** Which snapshots the peers say that they serve. */
 final class Offers {
-    private static final int ASK_MILLIS = 1_000;
-    private static final int FRESH_MILLIS = 5_000;
 
     private record Heard(Message.Offer offer, long millis) {}
 
-    private final Context context;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
     private final SortedMap<Integer, Heard> byPeer = new TreeMap<>();
     private long askedMillis = Long.MIN_VALUE / 2;
 
-    Offers(Context context) {
-        this.context = context;
+    Offers(Peers peers, SendQueue sendQueue, Clock clock) {
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
     }
 
     void refresh() {
-        long now = context.nowMillis();
-        byPeer.values().removeIf(heard -> now - heard.millis > FRESH_MILLIS);
-        if (now - askedMillis >= ASK_MILLIS && !context.peers().seated().isEmpty()) {
+        long now = clock.nowMillis();
+        byPeer.values().removeIf(heard -> now - heard.millis > STALL_MILLIS);
+        if (now - askedMillis >= SLOW_MILLIS && !peers.seated().isEmpty()) {
             askedMillis = now;
-            context.effects().broadcast(context.peers().seatedIds(), new Message.AskOffer());
+            sendQueue.broadcast(peers.seatedIds(), new Message.AskOffer());
         }
     }
 
     void receive(int peer, Message.Offer offer) {
-        byPeer.put(peer, new Heard(offer, context.nowMillis()));
+        byPeer.put(peer, new Heard(offer, clock.nowMillis()));
     }
 
     /** Each peer's word for the newest block that more peers offer than can be lying; or none. */

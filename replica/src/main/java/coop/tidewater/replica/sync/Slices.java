@@ -1,5 +1,7 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
+
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.replica.wire.Message;
 import java.io.ByteArrayOutputStream;
@@ -17,14 +19,9 @@ import java.util.function.IntPredicate;
  * whole, it would hold up its donor's next event for that long, and with it a network that has no node to spare.
  */
 final class Slices {
-    /** A longer answer is too rare to matter, and goes whole. */
-    private static final int MAX_SLICED_BYTES = 16 << 20;
 
-    /**
-     * Slices cannot be checked until their answer ends, so all peers share this room. Overdue answers lose it first, or
-     * liars that never end theirs could each hold a little less than an honest one needs. Only a few are ever awaited.
-     */
-    private static final int MAX_HELD_BYTES = 64 << 20;
+    /** A longer answer is too rare to matter, and goes whole. */
+    private static final int MAX_SLICED_BYTES = UNCHECKED_BYTES / 4;
 
     /** What has come of one answer. */
     private static final class Bodies {
@@ -72,11 +69,15 @@ final class Slices {
         if (bodies.byHeight.size() > Message.Blocks.MAX_BLOCKS || bodies.sizeBytes > MAX_SLICED_BYTES) {
             forget(peer);
         }
-        while (heldBytes > MAX_HELD_BYTES) {
+        while (heldBytes > UNCHECKED_BYTES) {
             forget(leastDeserving());
         }
     }
 
+    /**
+     * Slices cannot be checked until their answer ends, so all peers share one room. Overdue answers lose it first, or
+     * liars that never end theirs could each hold a little less than an honest one needs.
+     */
     private int leastDeserving() {
         return Collections.max(
                         byPeer.entrySet(),

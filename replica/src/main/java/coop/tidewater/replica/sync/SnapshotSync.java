@@ -1,12 +1,20 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.Optional;
@@ -20,50 +28,59 @@ import org.jspecify.annotations.Nullable;
  * nobody serves, nor get all the honest nodes to give up theirs.
  */
 public final class SnapshotSync {
-    private static final int SURVEY_MILLIS = 100;
 
-    private final Context context;
+    private final ReplicaSettings settings;
+    private final Peers peers;
+    private final Effects effects;
+    private final Counters counters;
     private final Certifier certifier;
     private final Offers offers;
-    private final EpochChain succession;
+    private final EpochChain epochChain;
     private @Nullable BlockHeader target;
-    private long surveyedMillis = Long.MIN_VALUE / 2;
+
     private long stuckHeight;
-    /** Counted in surveys and not by the clock, so that time spent paused is not held against the peers. */
+    /** Counted in sweeps and not by the clock, so that time spent paused is not held against the peers. */
     private long stuckMillis;
 
-    public SnapshotSync(Context context, Certifier certifier) {
-        this.context = context;
+    public SnapshotSync(
+            ReplicaSettings settings,
+            Peers peers,
+            Effects effects,
+            Counters counters,
+            Certifier certifier,
+            SignatureChecks signatures,
+            SendQueue sendQueue,
+            Clock clock) {
+        this.settings = settings;
+        this.peers = peers;
+        this.effects = effects;
+        this.counters = counters;
         this.certifier = certifier;
-        this.offers = new Offers(context);
-        this.succession = new EpochChain(context, certifier);
+        this.offers = new Offers(peers, sendQueue, clock);
+        this.epochChain = new EpochChain(signatures, peers, certifier, sendQueue, clock);
     }
 
     public void receive(int peer, Message.Offer offer) {
         offers.receive(peer, offer);
     }
 
-    public void receive(Message.Epochs epochs) {
-        succession.receive(epochs);
+    public void receive(int peer, Message.Epochs epochs) {
+        epochChain.receive(peer, epochs);
     }
 
-    public void tick() {
-        if (context.nowMillis() - surveyedMillis < SURVEY_MILLIS) {
-            return;
-        }
-        surveyedMillis = context.nowMillis();
-        long lagBlocks = context.peers().honestHeight() - certifier.certified().height();
-        stuckMillis = lagBlocks > 0 && stuckHeight == certifier.certified().height() ? stuckMillis + SURVEY_MILLIS : 0;
+    public void sweep() {
+        long lagBlocks = peers.honestHeight() - certifier.certified().height();
+        stuckMillis = lagBlocks > 0 && stuckHeight == certifier.certified().height() ? stuckMillis + SWEEP_MILLIS : 0;
         stuckHeight = certifier.certified().height();
-        if (certifier.isSuspended() || isStuck() || lagBlocks > Peers.MAX_CURRENT_LAG_BLOCKS) {
+        if (certifier.isSuspended() || isStuck() || lagBlocks > CURRENT_LAG_BLOCKS) {
             offers.refresh();
             List<Anchor> words = offers.newestShared(certifier.roster());
             if (!words.isEmpty()
                     && isWorthIt(words.getFirst().header())
-                    && succession.reaches(words.getFirst().header())) {
+                    && epochChain.reaches(words.getFirst().header())) {
                 words.stream()
                         .distinct()
-                        .filter(succession::certifies)
+                        .filter(epochChain::certifies)
                         .findFirst()
                         .ifPresent(this::begin);
             }
@@ -71,7 +88,7 @@ public final class SnapshotSync {
     }
 
     private boolean isStuck() {
-        return stuckMillis >= context.settings().replayLimit().stuckMillis();
+        return stuckMillis >= settings.replayLimit().stuckMillis();
     }
 
     private boolean isWorthIt(BlockHeader snapshot) {
@@ -84,20 +101,20 @@ public final class SnapshotSync {
             return snapshot.height() >= own.height();
         }
         return snapshot.height() > own.height()
-                && (isStuck() || context.settings().replayLimit().isExceededBetween(own, snapshot));
+                && (isStuck() || settings.replayLimit().isExceededBetween(own, snapshot));
     }
 
     private void begin(Anchor snapshot) {
-        context.counters().add(target == null ? Mark.SNAPSHOTS_BEGUN : Mark.SNAPSHOTS_REPLACED);
+        counters.add(target == null ? Mark.SNAPSHOTS_BEGUN : Mark.SNAPSHOTS_REPLACED);
         target = snapshot.header();
         certifier.suspend();
-        context.effects().restore(snapshot, succession.leadingTo(snapshot.header()));
+        effects.restore(snapshot, epochChain.leadingTo(snapshot.header()));
     }
 
     /** News of an earlier target is passed over: the ledger has been told to give that state up again. */
     public void restored(BlockHeader snapshot, Applied head) {
         if (snapshot.equals(target)) {
-            context.counters().add(Mark.SNAPSHOTS_RESTORED);
+            counters.add(Mark.SNAPSHOTS_RESTORED);
             target = null;
             stuckMillis = 0;
             certifier.resumeAt(head.header(), head.nextRoster());

@@ -101,6 +101,24 @@ public final class CompactEvent implements Message {
         return parentSlots[parent];
     }
 
+    @Override
+    public long sizeBytes() {
+        return sizeBytes(parentSlots.length, payload, isWhole);
+    }
+
+    public static long sizeBytes(Event event, boolean isWhole) {
+        return sizeBytes(event.parents().size(), event.payload(), isWhole);
+    }
+
+    private static long sizeBytes(long parents, Payload payload, boolean isWhole) {
+        return PACKET_BYTES + payload.sizeBytes() + parents / 2 + (isWhole ? parents * Hash.BYTES : 0);
+    }
+
+    /** Roughly what it takes to keep it, and to keep track of its parents. */
+    public long heapBytes() {
+        return 2 * sizeBytes(parentSlots.length, Payload.EMPTY, true) + payload.sizeBytes();
+    }
+
     /** The event, if the sketch came whole. */
     public @Nullable Event wholeEvent() {
         return isWhole ? event : null;

@@ -16,12 +16,10 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
         OTHER_THAN,
         /** The next events of this slot's creator, bare, as they come, for a short while. See {@code Relays}. */
-        AFTER,
-        /** As {@link #EXACTLY}, and then the few events before it on its creator's branch, newest first. */
-        BRANCH;
+        AFTER;
 
         private boolean hasHash() {
-            return this == EXACTLY || this == OTHER_THAN || this == BRANCH;
+            return this == EXACTLY || this == OTHER_THAN;
         }
     }
 
@@ -37,12 +35,8 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         return new EventRequest(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
     }
 
-    public EventRequest withItsBranch() {
-        return new EventRequest(Kind.BRANCH, packedSlot, hash);
-    }
-
     public boolean isExact() {
-        return kind == Kind.EXACTLY || kind == Kind.BRANCH;
+        return kind == Kind.EXACTLY;
     }
 
     public static EventRequest after(EventRef ref) {
@@ -63,7 +57,7 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
     }
 
     static EventRequest decode(Decoder in) {
-        Kind kind = Kind.values()[in.varint(Kind.BRANCH.ordinal())];
+        Kind kind = Kind.values()[in.varint(Kind.AFTER.ordinal())];
         return new EventRequest(kind, Slot.decode(in).packed(), kind.hasHash() ? Hash.decode(in) : Hash.ZERO);
     }
 

@@ -33,6 +33,9 @@ public sealed interface Message
                 Message.Slice,
                 Message.Request,
                 Message.Answer {
+    /** What a message takes on the wire beside its bulk, with the headers of TLS and TCP. */
+    int PACKET_BYTES = 200;
+
     int BARE_EVENT = 1;
     int WHOLE_EVENT = 2;
     int PULL = 3;
@@ -55,6 +58,11 @@ public sealed interface Message
 
     /** Writes the kind, then the fields. */
     void encode(Encoder out);
+
+    /** Near enough for sharing out a link: most messages are a small packet. */
+    default long sizeBytes() {
+        return PACKET_BYTES;
+    }
 
     static Message decode(Decoder in, Hash network) {
         return switch (in.octet()) {
@@ -162,8 +170,9 @@ public sealed interface Message
             this(number, items, false);
         }
 
+        @Override
         public long sizeBytes() {
-            return items.stream().mapToLong(Item::encodedBytes).sum();
+            return PACKET_BYTES + items.stream().mapToLong(Item::encodedBytes).sum();
         }
 
         @Override
@@ -194,10 +203,7 @@ public sealed interface Message
         Answer answerFrom(Donor ledger);
     }
 
-    sealed interface Answer extends Message {
-        /** Near enough for sharing out a link. */
-        long sizeBytes();
-    }
+    sealed interface Answer extends Message {}
 
     /** Asks for certified blocks. Those below {@code bodiesFromHeight} come with an empty body. */
     record Fetch(long fromHeight, long bodiesFromHeight, int count) implements Request {
@@ -220,13 +226,13 @@ public sealed interface Message
     record Blocks(List<Block> blocks) implements Answer {
         public static final int MAX_BLOCKS = 128;
         public static final int TARGET_BYTES = 1 << 20;
-        static final int HEADER_BYTES = 320;
 
         @Override
         public long sizeBytes() {
-            return blocks.stream()
-                    .mapToLong(block -> HEADER_BYTES + block.body().length)
-                    .sum();
+            return PACKET_BYTES
+                    + blocks.stream()
+                            .mapToLong(block -> PACKET_BYTES + block.body().length)
+                            .sum();
         }
 
         @Override
@@ -238,6 +244,11 @@ public sealed interface Message
     /** The next part of the body of a block, ahead of the {@link Blocks} that holds its header. */
     record Slice(long height, byte[] bytes) implements Message {
         public static final int MAX_BYTES = 64 << 10;
+
+        @Override
+        public long sizeBytes() {
+            return PACKET_BYTES + bytes.length;
+        }
 
         @Override
         public void encode(Encoder out) {
@@ -266,7 +277,7 @@ public sealed interface Message
 
         @Override
         public long sizeBytes() {
-            return (long) newest.size() * Blocks.HEADER_BYTES;
+            return PACKET_BYTES + (long) newest.size() * PACKET_BYTES;
         }
 
         @Override
@@ -289,13 +300,13 @@ public sealed interface Message
 
     record Epochs(List<EpochChange> changes) implements Answer {
         static final int MAX_CHANGES = 8;
-        private static final int SEAT_BYTES = 200;
 
         @Override
         public long sizeBytes() {
-            return changes.stream()
-                    .mapToLong(change -> (long) change.next().size() * SEAT_BYTES)
-                    .sum();
+            return PACKET_BYTES
+                    + changes.stream()
+                            .mapToLong(change -> (long) change.next().size() * PACKET_BYTES)
+                            .sum();
         }
 
         @Override
@@ -320,7 +331,7 @@ public sealed interface Message
     record Piece(PieceId id, byte[] bytes) implements Answer {
         @Override
         public long sizeBytes() {
-            return bytes.length;
+            return PACKET_BYTES + bytes.length;
         }
 
         @Override

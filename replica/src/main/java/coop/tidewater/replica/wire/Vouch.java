@@ -1,6 +1,7 @@
 package coop.tidewater.replica.wire;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
@@ -22,13 +23,8 @@ import java.util.List;
 public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> known) implements Message {
     public static final int MAX_EVENTS = 4096;
 
-    /** One spare voucher for this many seats, since a few are always behind a lost packet. */
-    private static final int SEATS_PER_SPARE = 30;
-
-    /** A slot usually takes one byte: the step from the creator before, and a low index. */
+    /** A slot usually takes one byte: the step from the creator before, and a low index. The next code announces a slot that is spelled out. */
     private static final int SMALL_INDEXES = 7;
-
-    private static final int NEW_ROUND = 7;
 
     public static Vouch of(long epoch, List<EventRef> events) {
         List<EventRef> sorted = events.stream()
@@ -55,7 +51,7 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
             if (Slot.roundOf(slot) == Slot.roundOf(previous) && Slot.indexOf(slot) < SMALL_INDEXES) {
                 out.varint((Slot.creatorOf(slot) - Slot.creatorOf(previous)) * 8L + Slot.indexOf(slot));
             } else {
-                Slot.unpack(slot).encode(out.varint(NEW_ROUND));
+                Slot.unpack(slot).encode(out.varint(SMALL_INDEXES));
             }
             previous = slot;
         }
@@ -70,7 +66,7 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
         long previous = 0;
         for (int i = 0; i < count; i++) {
             int code = in.varint(8 * Slot.MAX_CREATOR + SMALL_INDEXES);
-            Slot slot = code % 8 == NEW_ROUND
+            Slot slot = code % 8 == SMALL_INDEXES
                     ? Slot.decode(in)
                     : new Slot(Slot.creatorOf(previous) + code / 8, Slot.roundOf(previous), code % 8);
             slots[i] = slot.packed();

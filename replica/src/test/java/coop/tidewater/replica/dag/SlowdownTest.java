@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.Tuning;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Seven seats, so two may lie. This node has the first, and 50 events are free. */
 class SlowdownTest {
     private static final int FREE = 50;
-    private static final int DOUBLING = Slowdown.EVENTS_PER_DOUBLING;
+    private static final int DOUBLING = Tuning.EVENTS_PER_DOUBLING;
 
     private long decidedRound = 9;
     private final Slowdown slowdown = new Slowdown(7, 2, 0, 100, () -> decidedRound);

@@ -24,14 +24,4 @@ class PeerTest {
         assertThat(peer.tripOfEcho(first, 1_200)).hasValue(200);
         assertThat(peer.tripOfEcho(second, 1_250)).isEmpty();
     }
-
-    @Test
-    void aNearPeerThatLeavesAPullUnansweredCountsAsFarUntilItAnswers() {
-        peer.roundTripMillis = 20;
-        peer.pulled(1_000);
-        assertThat(peer.answerMillis(1_500)).isEqualTo(500);
-
-        peer.passedOnAnEvent();
-        assertThat(peer.answerMillis(1_500)).isEqualTo(20);
-    }
 }

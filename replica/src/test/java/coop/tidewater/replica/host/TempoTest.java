@@ -1,8 +1,7 @@
-package coop.tidewater.replica.peers;
+package coop.tidewater.replica.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.replica.host.Pace;
 import org.junit.jupiter.api.Test;
 
 class TempoTest {

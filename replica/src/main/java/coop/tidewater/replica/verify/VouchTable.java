@@ -1,4 +1,4 @@
-package coop.tidewater.replica.dag;
+package coop.tidewater.replica.verify;
 
 import coop.tidewater.protocol.event.EventRef;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Who has vouched for each creator's latest events. It is searched 300,000 times a second, so it is flat arrays. An
  * event that is pushed out, or not found, is simply checked when it is applied.
  */
-final class Cases {
+final class VouchTable {
     private static final int PER_CREATOR = 64;
 
     /** An event with items, and what has been done about their signatures. */
@@ -29,7 +29,7 @@ final class Cases {
     private final @Nullable Case[] cases;
     private final int[] opened;
 
-    Cases(int rosterSize) {
+    VouchTable(int rosterSize) {
         slots = new long[rosterSize * PER_CREATOR];
         cases = new Case[slots.length];
         opened = new int[rosterSize];

@@ -1,5 +1,6 @@
-package coop.tidewater.replica.peers;
+package coop.tidewater.replica.host;
 
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.Effects;
 
 /** Tells whether the event log is on disk up to some earlier moment. */
@@ -16,6 +17,11 @@ public final class Durability {
     public long sync() {
         effects.sync(++requestedMark);
         return requestedMark;
+    }
+
+    public long logAndSync(Event event) {
+        effects.log(event);
+        return sync();
     }
 
     public void synced(long mark) {

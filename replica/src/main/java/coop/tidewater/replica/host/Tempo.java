@@ -1,6 +1,4 @@
-package coop.tidewater.replica.peers;
-
-import coop.tidewater.replica.host.Pace;
+package coop.tidewater.replica.host;
 
 /**
  * The time between this node's events, which follows its processor. In a large network most of a node's work is per

@@ -1,4 +1,10 @@
-package coop.tidewater.replica.dag;
+package coop.tidewater.replica.verify;
+
+import static coop.tidewater.replica.Tuning.DUTY_MILLIS;
+import static coop.tidewater.replica.Tuning.PACE_SLACK;
+import static coop.tidewater.replica.Tuning.SHORTFALL_WEIGHT;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.OrderedRound;
@@ -6,11 +12,16 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.certify.Certifier;
-import coop.tidewater.replica.dag.Cases.Case;
+import coop.tidewater.replica.dag.Tips;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.TokenBucket;
-import coop.tidewater.replica.peers.Context;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.verify.VouchTable.Case;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,37 +40,24 @@ import org.jspecify.annotations.Nullable;
  * the nodes between the two have lately vouched for them. So when vouchers die, lag or keep silent, the next step in.
  */
 public final class Vouching {
-    /** A node that had to step in stays for this long, so that liars cannot make it start and stop at will. */
-    private static final int DUTY_MILLIS = 3_000;
-    /**
-     * An event with too few vouchers counts this much, and one with enough takes one off. It takes three in a short time
-     * to make a node step in. If one did, a busy network would check everything, and so stay too busy to vouch in time.
-     */
-    private static final int SHORTFALL_WEIGHT = 4;
 
     private static final int MAX_SHORTFALLS = 4 * SHORTFALL_WEIGHT;
 
-    /** A vouch for events that have not all arrived is kept this long. */
-    private static final int MAX_WAIT_MILLIS = 1_000;
-
-    private static final int RECOUNT_MILLIS = 100;
-    private static final int MAX_WAITING_PER_PEER = 64;
-
-    /** A voucher may name this many times the events that the network makes, and save up for as many seconds. */
-    private static final int VOUCHED_SLACK = 2;
-
     private record Waiting(int voucher, Vouch vouch, long arrivedMillis) {}
 
-    private final Context context;
+    private final Peers peers;
+    private final Effects effects;
+    private final Clock clock;
+    private final Counters counters;
     private final Roster roster;
     private final Hashgraph graph;
     private final Tips tips;
     private final Certifier certifier;
     private final boolean isShared;
     private final int self;
-    private final Cases cases;
+    private final VouchTable cases;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    private final int[] waitingByVoucher;
+
     private final List<TokenBucket> vouchedSlots;
     private final double vouchedSlotsPerSecond;
     private final List<EventRef> foundGood = new ArrayList<>();
@@ -70,22 +68,32 @@ public final class Vouching {
     private final long[] neededMillis;
     private final int[] shortfalls;
     private @Nullable EventRef newestOwn;
-    private long countedMillis;
 
-    Vouching(Epoch.Parts parts) {
-        this.context = parts.context();
-        this.roster = parts.roster();
-        this.graph = parts.graph();
-        this.tips = parts.tips();
-        this.certifier = parts.certifier();
-        this.isShared = parts.pace().sharesChecking();
-        this.self = roster.creatorOf(context.self());
-        this.cases = new Cases(roster.size());
-        this.waitingByVoucher = new int[roster.size()];
+    public Vouching(
+            Roster roster,
+            Pace pace,
+            Hashgraph graph,
+            Tips tips,
+            Certifier certifier,
+            Peers peers,
+            Effects effects,
+            Clock clock,
+            Counters counters) {
+        this.peers = peers;
+        this.effects = effects;
+        this.clock = clock;
+        this.counters = counters;
+        this.roster = roster;
+        this.graph = graph;
+        this.tips = tips;
+        this.certifier = certifier;
+        this.isShared = pace.sharesChecking();
+        this.self = roster.creatorOf(peers.self());
+        this.cases = new VouchTable(roster.size());
+
         this.vouchedSlots =
                 Stream.generate(TokenBucket::new).limit(roster.size()).toList();
-        this.vouchedSlotsPerSecond =
-                VOUCHED_SLACK * roster.size() * 1000.0 / parts.pace().eventMillis();
+        this.vouchedSlotsPerSecond = PACE_SLACK * roster.size() * 1000.0 / pace.eventMillis();
         this.neededMillis = new long[roster.size()];
         this.shortfalls = new int[roster.size()];
         Arrays.fill(shortfalls, MAX_SHORTFALLS);
@@ -93,13 +101,13 @@ public final class Vouching {
     }
 
     /** This node checked the items as they came in. */
-    void justMade(Event own) {
+    public void justMade(Event own) {
         newestOwn = own.ref();
     }
 
-    void admitted(Event event) {
+    public void admitted(Event event) {
         if (event.ref().equals(newestOwn)) {
-            context.effects().trust(event, roster);
+            effects.trust(event, roster);
             return;
         }
         var opened = new Case(event.ref());
@@ -118,8 +126,8 @@ public final class Vouching {
      */
     private void check(Case open, Event event) {
         open.isChecked = true;
-        context.counters().add(Mark.ITEMS_CHECKED, event.payload().count());
-        context.effects().check(event, roster, Math.floorMod(self - event.creator(), roster.size()));
+        counters.add(Mark.ITEMS_CHECKED, event.payload().count());
+        effects.check(event, roster, Math.floorMod(self - event.creator(), roster.size()));
     }
 
     /** The deciding vouch also calls off this node's own check, if that is still waiting its turn. */
@@ -129,11 +137,9 @@ public final class Vouching {
         }
         open.vouchers.set(voucher);
         if (++open.voucherCount == roster.tolerated() + 1 && open.orderedRound > certifier.appliedRound()) {
-            context.counters()
-                    .add(
-                            Mark.ITEMS_TRUSTED,
-                            open.isChecked ? 0 : event.payload().count());
-            context.effects().trust(event, roster);
+            counters.add(
+                    Mark.ITEMS_TRUSTED, open.isChecked ? 0 : event.payload().count());
+            effects.trust(event, roster);
         }
     }
 
@@ -148,42 +154,39 @@ public final class Vouching {
     }
 
     /** Called as an own event goes out, so that both travel in one packet. */
-    @Nullable
-    Vouch takeVouch() {
+    public @Nullable Vouch takeVouch() {
         Vouch vouch = foundGood.isEmpty() || !isShared ? null : Vouch.of(roster.epoch(), foundGood);
         foundGood.clear();
         return vouch;
     }
 
     /** A node that is set to check everything takes nobody's word. */
+    /** A node that is set to check everything takes nobody's word. */
     public void receive(int peer, Vouch vouch) {
         int voucher = roster.creatorOf(peer);
         if (isShared
-                && context.peers().get(peer).holdsItsSeatIn(roster)
+                && peers.get(peer).holdsItsSeatIn(roster)
                 && vouch.epoch() == roster.epoch()
-                && waitingByVoucher[voucher] < MAX_WAITING_PER_PEER
                 && vouchedSlots
                         .get(voucher)
                         .take(
-                                vouch.slots().length,
-                                context.nowMillis(),
+                                Math.max(vouch.slots().length, roster.size() / 2),
+                                clock.nowMillis(),
                                 vouchedSlotsPerSecond,
-                                VOUCHED_SLACK * vouchedSlotsPerSecond)) {
+                                vouchedSlotsPerSecond * STUCK_MILLIS / 1000)) {
             if (!count(voucher, vouch)) {
-                waitingByVoucher[voucher]++;
-                waiting.addLast(new Waiting(voucher, vouch, context.nowMillis()));
+
+                waiting.addLast(new Waiting(voucher, vouch, clock.nowMillis()));
             }
         }
     }
 
     /** Counts the vouches that came before their events. */
-    private void countWaiting() {
-        countedMillis = context.nowMillis();
+    public void countWaiting() {
+
         for (int left = waiting.size(); left > 0; left--) {
             Waiting next = waiting.removeFirst();
-            if (count(next.voucher(), next.vouch()) || context.nowMillis() - next.arrivedMillis() > MAX_WAIT_MILLIS) {
-                waitingByVoucher[next.voucher()]--;
-            } else {
+            if (!count(next.voucher(), next.vouch()) && clock.nowMillis() - next.arrivedMillis() <= SLOW_MILLIS) {
                 waiting.addLast(next);
             }
         }
@@ -212,14 +215,8 @@ public final class Vouching {
         return true;
     }
 
-    void tick() {
-        if (context.nowMillis() - countedMillis >= RECOUNT_MILLIS) {
-            countWaiting();
-        }
-    }
-
     /** Each of these events that is not trusted by now must be checked. */
-    void ordered(OrderedRound round) {
+    public void ordered(OrderedRound round) {
         countWaiting();
         for (Event event : round.events()) {
             Case open = cases.find(event.ref());
@@ -228,7 +225,7 @@ public final class Vouching {
             }
             open.orderedRound = round.round();
             if (open.voucherCount <= roster.tolerated() && !open.isChecked) {
-                context.counters().add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
+                counters.add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
                 check(open, event);
             }
             reviewDuty(event.creator(), open.vouchers);
@@ -244,8 +241,8 @@ public final class Vouching {
         shortfalls[creator] = Math.clamp(shortfalls[creator] + (isShort ? SHORTFALL_WEIGHT : -1), 0, MAX_SHORTFALLS);
         if (!isShared || creator == self || (isShort && shortfalls[creator] > SHORTFALL_WEIGHT * 2)) {
             relieved.clear(creator);
-            neededMillis[creator] = context.nowMillis();
-        } else if (context.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
+            neededMillis[creator] = clock.nowMillis();
+        } else if (clock.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
             relieved.set(creator);
         }
     }

@@ -1,0 +1,297 @@
+package coop.tidewater.replica;
+
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.create.DoubleSignGuard;
+import coop.tidewater.replica.create.EventCreator;
+import coop.tidewater.replica.create.Pacer;
+import coop.tidewater.replica.dag.DrawTickets;
+import coop.tidewater.replica.dag.EventBuffer;
+import coop.tidewater.replica.dag.ForkDetector;
+import coop.tidewater.replica.dag.Gossip;
+import coop.tidewater.replica.dag.Slowdown;
+import coop.tidewater.replica.dag.Tips;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.host.Tempo;
+import coop.tidewater.replica.mempool.Mempool;
+import coop.tidewater.replica.peers.LinkEstimate;
+import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.sync.BlockSync;
+import coop.tidewater.replica.verify.Vouching;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One roster's graph, and the parts that grow it. A change of roster drops all of this and starts at round 0. */
+final class Epoch implements EventBuffer.Listener, EventCreator.Host {
+    final Roster roster;
+    final Hashgraph graph;
+    final Tips tips;
+    final EventBuffer buffer;
+    final Gossip gossip;
+    final Vouching vouching;
+    final ForkDetector forks;
+    final DoubleSignGuard guard;
+
+    private final int self;
+    private final Pacer pacer;
+    private final DrawTickets tickets;
+    private final Certifier certifier;
+    private final Mempool mempool;
+    private final Peers peers;
+    private final LinkEstimate link;
+    private final SignatureChecks signatures;
+    private final Effects effects;
+    private final Clock clock;
+    private final Counters counters;
+
+    /** Absent if this node has no seat. */
+    private final @Nullable EventCreator creator;
+
+    private final ArrayDeque<EventRef> unorderedOwn = new ArrayDeque<>();
+    private long certifiedRound = -1;
+    private long coinFlips;
+    private long staleEvents;
+
+    /** The epoch of the certifier's roster. Its events from the log are to be {@linkplain #recover recovered} next. */
+    Epoch(
+            ReplicaSettings settings,
+            Certifier certifier,
+            Mempool mempool,
+            Peers peers,
+            SendQueue sendQueue,
+            Tempo tempo,
+            Durability durability,
+            SignatureChecks signatures,
+            Effects effects,
+            Clock clock,
+            Counters counters,
+            DoubleSignGuard guard) {
+        this.roster = certifier.roster();
+        this.certifier = certifier;
+        this.mempool = mempool;
+        this.peers = peers;
+        this.link = sendQueue.link();
+        this.signatures = signatures;
+        this.effects = effects;
+        this.clock = clock;
+        this.counters = counters;
+        this.guard = guard;
+        Pace pace = settings.paceOf(roster);
+        self = roster.creatorOf(peers.self());
+        tickets = new DrawTickets(signatures.network(), roster, signatures.signer(), counters);
+        graph = new Hashgraph(roster.size(), settings.rulesOf(roster), settings.memo(), tickets);
+        var slowdown = new Slowdown(roster.size(), roster.tolerated(), self, pace.eventMillis(), graph::decidedRound);
+        tips = new Tips(roster, pace, graph, peers.reputation(), clock);
+        buffer = new EventBuffer(
+                roster, pace, graph, tips, slowdown, peers, sendQueue, signatures, clock, counters, this);
+        gossip = new Gossip(roster, graph, tips, certifier, peers, sendQueue, clock, counters, guard::signedRound);
+        vouching = new Vouching(roster, pace, graph, tips, certifier, peers, effects, clock, counters);
+        forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
+        pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, link, clock);
+        creator = certifier.isSeated()
+                ? new EventCreator(self, pace, graph, tips, certifier, guard, pacer, durability, counters, this)
+                : null;
+    }
+
+    void recover(List<Event> logged) {
+        raiseFloor();
+        logged.forEach(buffer::recover);
+    }
+
+    boolean isSeated() {
+        return creator != null;
+    }
+
+    /** Whether this node's events are going out and keeping up with the network. */
+    boolean isCreating() {
+        return isSeated()
+                && guard.isOpen()
+                && guard.signedRound() >= Math.max(0, certifier.certifiedRound())
+                && !pacer.sitsOut();
+    }
+
+    /** A peer that has just started needs a few rounds to pass before it may sign, so they should pass quickly. */
+    void greet(int peer) {
+        gossip.greet(peer);
+        pacer.hurryThrough(graph.highestRound() + 1);
+    }
+
+    void receive(int peer, CompactEvent event) {
+        if (event.epoch() == roster.epoch() && !certifier.isSuspended()) {
+            if (event.ref().creator() == roster.creatorOf(peer)) {
+                gossip.heardFrom(event.ref().creator());
+                peers.get(peer).pushed(clock.nowMillis());
+            }
+            buffer.receive(peer, event);
+        }
+    }
+
+    void receive(int peer, Message.Status status) {
+        if (status.epoch() == roster.epoch()) {
+            buffer.compare(peer, status.tips());
+            if (isSeated() && !guard.isOpen()) {
+                tellGuard(peer, status);
+            }
+        }
+        gossip.answer(peer, status);
+    }
+
+    private void tellGuard(int peer, Message.Status status) {
+        if (peers.get(peer).holdsItsSeatIn(roster)) {
+            guard.answered(peer, status.round(), clock.nowMillis());
+        }
+        status.yourNewest()
+                .filter(own -> own.header().epoch() == roster.epoch()
+                        && own.header().slot().creator() == self
+                        && signatures.isSignedBy(roster.seat(self), own))
+                .map(SignedHeader::header)
+                .ifPresent(own -> guard.heardOfOwn(new EventRef(own.slot(), own.hash(signatures.network()))));
+    }
+
+    @Override
+    public void arrived(int sender, EventRef event) {
+        if (roster.seat(event.creator()).id() != sender) {
+            gossip.cameByAnother(sender, event);
+        }
+    }
+
+    @Override
+    public void admitted(Event event, boolean isLogged) {
+        counters.add(Mark.EVENTS_ADMITTED);
+        if (!isLogged) {
+            effects.log(event);
+        }
+        if (event.round() > certifiedRound) {
+            forks.admitted(event);
+            gossip.admitted(event);
+        }
+        if (!event.payload().isEmpty()) {
+            vouching.admitted(event);
+            // A node that rejoins admits the whole depth of the graph at once, which says nothing of the present load.
+            if (!tips.isForker(event.creator()) && event.round() >= certifiedRound) {
+                mempool.admitted(peers.get(roster.seat(event.creator()).id()), event);
+            }
+            pacer.hurryThrough(event.round());
+        }
+        if (event.creator() == self
+                && !isLogged
+                && isSeated()
+                && !guard.admittedOwn(event.ref(), graph.isForked(event.ref().packedSlot()))) {
+            effects.halt("another copy of this node has signed " + event.ref() + ", or this disk is an old one");
+        }
+    }
+
+    @Override
+    public void caughtForking(ForkProof proof) {
+        forks.caught(proof);
+    }
+
+    @Override
+    public boolean hasPayload() {
+        return mempool.hasPayload();
+    }
+
+    @Override
+    public Payload takePayload(int maxBytes, long round) {
+        return mempool.take(maxBytes, round);
+    }
+
+    @Override
+    public Event sign(Slot slot, List<EventRef> parents, Payload payload) {
+        long timeMillis = Math.max(0, clock.wallMillis());
+        return Event.create(
+                signatures.network(),
+                roster.epoch(),
+                slot,
+                parents,
+                timeMillis,
+                tickets.forOwnEvent(slot, graph),
+                payload,
+                signatures.signer()::signEvent);
+    }
+
+    @Override
+    public void publish(Event own) {
+        int listeners = gossip.push(own, vouching.takeVouch());
+        mempool.uplink().pushesTo(listeners, tips.countFrom(own.round() - FRESH_ROUNDS));
+        vouching.justMade(own);
+        buffer.recover(own);
+        long lateRound = graph.decidedRound() - FRESH_ROUNDS - 1;
+        unorderedOwn.removeIf(ref -> ref.round() < lateRound - FRESH_ROUNDS - 1);
+        link.sawOwnEvents(!unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound);
+        unorderedOwn.addLast(own.ref());
+    }
+
+    void sweep(BlockSync blockSync) {
+        forks.takeDue(mempool.cargo()::add);
+        vouching.countWaiting();
+        buffer.sweep(blockSync.isNear());
+        gossip.sweep();
+    }
+
+    /** Returns when to call again. */
+    long tick(BlockSync blockSync) {
+        raiseFloor();
+        long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
+        handOverOrdered();
+        long round = Math.max(graph.highestRound(), certifier.certifiedRound());
+        var view = new Mempool.View(
+                roster, round, certifier.certifiedRound(), certifier.unappliedMillis(), isCreating(), this::isLively);
+        return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
+    }
+
+    private void raiseFloor() {
+        if (certifier.certifiedRound() > certifiedRound) {
+            certifiedRound = certifier.certifiedRound();
+            buffer.certifiedThrough(certifiedRound);
+        }
+    }
+
+    private void handOverOrdered() {
+        counters.add(Mark.COIN_FLIPS, graph.coinFlips() - coinFlips);
+        counters.add(Mark.EVENTS_STALE, graph.staleEvents() - staleEvents);
+        coinFlips = graph.coinFlips();
+        staleEvents = graph.staleEvents();
+        for (OrderedRound round : graph.takeOrdered()) {
+            counters.add(graph.highestRound() > round.round() + 2 ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
+            vouching.ordered(round);
+            certifier.ordered(round);
+            for (Event event : round.events()) {
+                if (event.creator() == self) {
+                    unorderedOwn.remove(event.ref());
+                }
+            }
+        }
+    }
+
+    /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
+    private boolean isLively(Peer peer) {
+        int seat = roster.creatorOf(peer.id);
+        return graph.highestRound() < certifier.certifiedRound()
+                ? peer.height() >= certifier.certified().height() - 1
+                        && clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS
+                : tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
+    }
+}

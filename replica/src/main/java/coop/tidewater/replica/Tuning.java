@@ -1,0 +1,157 @@
+package coop.tidewater.replica;
+
+/**
+ * Every duration, share and size that steers the replica, each with its reason. Nodes may differ in all of them and still
+ * agree: a wrong value costs time or memory, never a right answer. What depends on the roster's size is in {@code Pace}, the
+ * penalties are in {@code Offence}, and what every node must have alike is in {@code wire}.
+ */
+public final class Tuning {
+    // The time scales. Most timers are one of these.
+
+    /** How often statuses go out and tables are tidied. */
+    public static final int SWEEP_MILLIS = 100;
+
+    /** A pushed message that is this late is not merely behind a lost packet. */
+    public static final int LATE_MILLIS = 400;
+
+    /** Longer than any honest round trip, and than several rounds. */
+    public static final int SLOW_MILLIS = 1_000;
+
+    /** A round or a block that has taken this long needs everybody, whatever they have done. */
+    public static final int STUCK_MILLIS = 2_000;
+
+    /** A round that has taken this long means that no supermajority is in reach. */
+    public static final int STALL_MILLIS = 5_000;
+
+    /** A running average moves by one part in this many with each sample. */
+    public static final int SMOOTHING = 4;
+
+    // Peers and the link.
+
+    /** Choosing the best of a few finds a good peer without sending everyone to the same one. */
+    public static final int CANDIDATES = 8;
+
+    /** Each status costs an answer. This is twice what an honest node sends to all its peers together. */
+    public static final int STATUSES_PER_SECOND = 2_000 / SWEEP_MILLIS;
+
+    /** A limit on a peer's rate lets it save up for this long, so that a node that was cut off can take all that it missed. */
+    public static final int SAVED_SECONDS = 7;
+
+    /** An echo that takes this much longer than usual has stood in a queue. */
+    public static final int QUEUED_MILLIS = 250;
+
+    /** The link is congested when all echoes have queued for this long. Liars seldom get six statuses in a row. */
+    public static final int CONGESTED_MILLIS = 6 * SWEEP_MILLIS;
+
+    /** The estimate of the link is multiplied by this in each sweep that finds it congested. */
+    public static final double LINK_CUT = 0.8;
+
+    /** It grows by this share of the configured rate with each echo that has not queued, and is never less. */
+    public static final double LINK_GAIN = 0.02;
+
+    /** What can wait is sent while all traffic together is under this share of the link. */
+    public static final double BUSY_LINK_SHARE = 0.8;
+
+    /** It always gets this share, or nobody could catch up during the peak. */
+    public static final double MIN_SPARE_SHARE = 0.1;
+
+    /** What can wait is sent in bursts of this length, which the next own event may have to wait behind. */
+    public static final int BURST_MILLIS = 10;
+
+    /** What a client is sent for each action: a receipt with its path, and the read that goes with it. */
+    public static final int CLIENT_BYTES_PER_ACTION = 800;
+
+    /** Peers together may pull this many times the network's payload, however thin the link seems: liars may show them nothing. */
+    public static final int SERVED_TIMES_PAYLOAD = 3;
+
+    /** What one peer may pull at once. */
+    public static final int SERVED_BURST_BYTES = 1 << 20;
+
+    // Fetching.
+
+    /** Every try whose number is a multiple of this also goes to any peer, so that no liar can keep an item to itself. */
+    public static final int ANYONE_EVERY_TRIES = 4;
+
+    /** How long a peer may take over an event, beyond twice what it usually takes. */
+    public static final int EVENT_PATIENCE_MILLIS = 60;
+
+    /** Chunks that one peer may be asked for at once, which keeps a far one busy. */
+    public static final int CHUNKS_PER_PEER = 32;
+
+    /** Chunks that are asked for or being checked, from all peers. */
+    public static final int CHUNKS_UNDER_WAY = 192;
+
+    /** Stretches of blocks that are asked for at once. At the peak one peer can spare little more than the blocks grow by. */
+    public static final int STRETCHES_UNDER_WAY = 8;
+
+    /** Long blocks are asked for in fewer stretches, or they would queue on this node's link, ahead of its gossip. */
+    public static final int BLOCK_BYTES_UNDER_WAY = 10 << 20;
+
+    /** A node that is further behind answers no reads. It is also how many fetched blocks may wait for the ledger. */
+    public static final int CURRENT_LAG_BLOCKS = 32;
+
+    /** Shares are kept this far beyond the newest certified block, and blocks are asked for as many times over as there are stretches. */
+    public static final int BLOCKS_AHEAD = 256;
+
+    /** The room for each kind of data that cannot be checked yet: slices, blocks out of order, the next epoch's events. */
+    public static final int UNCHECKED_BYTES = 64 << 20;
+
+    // The graph.
+
+    /** The room for events that wait for parents, divided among their senders. A node that follows blocks keeps its whole graph there. */
+    public static final long BUFFER_BYTES = 512 << 20;
+
+    /** Among many nodes a sender's part must still hold the answers to a few hundred pulls. */
+    public static final long MIN_SENDER_BUFFER_BYTES = 6 << 20;
+
+    /** A buffered event that nothing waits for is dropped after this long. If it was sound, it will be pulled again. */
+    public static final int BUFFER_MILLIS = 30_000;
+
+    /** Missing events that are kept track of, divided among the peers that named them. */
+    public static final int MISSING_EVENTS = 32_768;
+
+    /** Events further than this above everything held are dropped unread. Blocks or pulls will bring the node closer. */
+    public static final int HORIZON_ROUNDS = 100;
+
+    /** A peer may make events, and vouch for them, at this many times the honest pace. */
+    public static final double PACE_SLACK = 1.5;
+
+    /** A creator whose newest event is at most this many rounds old is keeping up, and so is an own event that is ordered so soon. */
+    public static final int FRESH_ROUNDS = 2;
+
+    /** So many of a creator's events may be undecided before it slows down: more than an election takes that needs two draws. */
+    public static final int FREE_UNDECIDED_EVENTS = 50;
+
+    /** Beyond those, the time between its events doubles with every so many. */
+    public static final int EVENTS_PER_DOUBLING = 35;
+
+    // Making events.
+
+    /** How often a node that is ready for its next event looks whether it can take a step. */
+    public static final int LOOK_MILLIS = 8;
+
+    /** One seat in this many is kept to spare, since a few nodes are always behind a lost packet. */
+    public static final int SEATS_PER_SPARE = 30;
+
+    /** After new payload or a new peer, the full pace is kept for this many decided rounds. */
+    public static final int BUSY_ROUNDS = 4;
+
+    /** With more rounds decided and not certified, events would only fill memory, and are made at a crawl. */
+    public static final int UNCERTIFIED_ROUNDS = 25;
+
+    /** What a stall has shown to be needed is remembered for this long, such as that a lagging node had to step in. */
+    public static final int NEEDED_MILLIS = 10_000;
+
+    // Checking signatures.
+
+    /** A node that had to step in as a voucher stays for this long, so that liars cannot make it start and stop at will. */
+    public static final int DUTY_MILLIS = 3_000;
+
+    /**
+     * An event with too few vouchers counts this much, and one with enough takes one off. It takes three in a short time
+     * to make a node step in. If one did, a busy network would check everything, and so stay too busy to vouch in time.
+     */
+    public static final int SHORTFALL_WEIGHT = 4;
+
+    private Tuning() {}
+}

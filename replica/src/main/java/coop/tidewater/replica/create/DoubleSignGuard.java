@@ -1,0 +1,182 @@
+package coop.tidewater.replica.create;
+
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an event may be signed. This is safety, and is never tuned: an honest node's events of one epoch must form one
+ * chain, also across a start, after which the node may not have its former self's disk.
+ *
+ * <p>An event of round k descends from a supermajority's witnesses of round k - 1, and any supermajority that answers
+ * now includes an honest one of their creators. So with H the highest round in such answers, the former self signed
+ * nothing above H + 1. An event endorses only in its own round and the one before, so from H + 3 on nothing can clash.
+ *
+ * <p>If the network cannot get that far without this node, it continues its chain from its disk, but only from an
+ * original disk, and only if nobody holds a newer event of its own.
+ */
+public final class DoubleSignGuard {
+    private static final int SAFE_ROUNDS_AHEAD = 3;
+
+    /** Time for a peer that holds a newer event to say so, before the node goes on from its disk. */
+    private static final int STILL_MILLIS = 2_000;
+
+    /** Where the node stands, as far as the guard needs to know. */
+    public record Situation(long nowMillis, long highestRound, boolean isCurrent) {}
+
+    private final int supermajority;
+    private final boolean diskIsOriginal;
+    private final @Nullable EventRef loggedNewest;
+    private final Map<Integer, Long> claimedRounds = new HashMap<>();
+
+    private @Nullable EventRef newest;
+    private boolean somebodyHoldsNewer;
+    private OptionalLong highestClaim = OptionalLong.empty();
+    private long stillRound;
+    private long stillSinceMillis;
+
+    /** The round of the first event signed since the start, from which on the node knows its own chain. */
+    private OptionalLong firstSignedRound = OptionalLong.empty();
+
+    /** @param loggedNewest this node's newest event of the epoch in its log, if any */
+    public DoubleSignGuard(int supermajority, boolean diskIsOriginal, @Nullable EventRef loggedNewest) {
+        this.supermajority = supermajority;
+        this.diskIsOriginal = diskIsOriginal;
+        this.loggedNewest = loggedNewest;
+        this.newest = loggedNewest;
+    }
+
+    /** No former self can have signed in an epoch that began after this one had signed in the one before. */
+    public void openFromTheStart() {
+        firstSignedRound = OptionalLong.of(0);
+    }
+
+    public boolean isOpen() {
+        return firstSignedRound.isPresent();
+    }
+
+    public boolean wasOpenBy(long round) {
+        return isOpen() && firstSignedRound.getAsLong() <= round;
+    }
+
+    /** Whether the network could count on this node if it were needed. Until then it is one of the faulty. */
+    public boolean mayBeCountedOn() {
+        return isOpen() || mayContinueFromDisk();
+    }
+
+    private boolean mayContinueFromDisk() {
+        return diskIsOriginal && !somebodyHoldsNewer;
+    }
+
+    /** This node's newest event, as far as it knows. */
+    @Nullable
+    EventRef newest() {
+        return newest;
+    }
+
+    /** The round of that event, or -1. */
+    public long signedRound() {
+        return newest == null ? -1 : newest.round();
+    }
+
+    /** The only slot that the next event can have, if it is of this round. */
+    Slot nextSlot(int creator, long round) {
+        return new Slot(creator, round, newest == null || round > newest.round() ? 0 : newest.index() + 1);
+    }
+
+    /** A peer that holds its seat has said which is the highest round that it holds or has signed. */
+    public void answered(int peer, long round, long nowMillis) {
+        if (!hasEnoughAnswers()) {
+            stillSinceMillis = nowMillis;
+        }
+        claimedRounds.putIfAbsent(peer, round);
+    }
+
+    /** A peer has shown the signed header of an event of this node's. */
+    public void heardOfOwn(EventRef own) {
+        somebodyHoldsNewer |=
+                loggedNewest == null || (own.packedSlot() >= loggedNewest.packedSlot() && !own.equals(loggedNewest));
+    }
+
+    /**
+     * An event under this node's key has been admitted, which the node did not just make or read from its log. False if that
+     * shows that another copy of the node is signing.
+     */
+    public boolean admittedOwn(EventRef own, boolean isForked) {
+        boolean isNewer = newest == null || own.packedSlot() > newest.packedSlot();
+        if (isOpen()) {
+            return !wasOpenBy(own.round()) || !(isNewer || isForked);
+        }
+        heardOfOwn(own);
+        newest = isNewer ? own : newest;
+        return true;
+    }
+
+    /** @param hasSelfParent whether the event would have the {@link #newest} as its first parent */
+    boolean maySign(long round, boolean hasSelfParent, Situation now) {
+        // Without its self-parent an event could endorse differently, unless their rounds are two apart.
+        boolean continuesTheChain = hasSelfParent || newest == null || round >= newest.round() + 2;
+        // A graph also stands still while its node is catching up, which must not be taken for the network's stall.
+        return continuesTheChain
+                && (isOpen()
+                        || (now.isCurrent
+                                && (isAheadOfItsFormerSelf(round, now)
+                                        || (hasStoodStill(now) && mayContinueFromDisk()))));
+    }
+
+    void signed(EventRef event) {
+        newest = event;
+        firstSignedRound = OptionalLong.of(firstSignedRound.orElse(event.round()));
+    }
+
+    /** A claim counts only once the graph has reached it, so a liar cannot push the safe round out of reach. */
+    boolean isAheadOfItsFormerSelf(long round, Situation now) {
+        if (highestClaim.isEmpty()) {
+            long[] verified = claimedRounds.values().stream()
+                    .mapToLong(Long::longValue)
+                    .filter(claim -> claim <= now.highestRound)
+                    .toArray();
+            if (verified.length + 1 >= supermajority) {
+                highestClaim = LongStream.concat(
+                                Arrays.stream(verified),
+                                LongStream.of(loggedNewest == null ? -1 : loggedNewest.round()))
+                        .max();
+            }
+        }
+        return highestClaim.isPresent() && round >= highestClaim.getAsLong() + SAFE_ROUNDS_AHEAD;
+    }
+
+    private boolean hasStoodStill(Situation now) {
+        if (now.highestRound > stillRound) {
+            stillRound = now.highestRound;
+            // The first few nodes to resume can reach H + 1 by themselves, so that round is no sign of life.
+            if (!highestClaim.equals(OptionalLong.of(stillRound - 1))) {
+                stillSinceMillis = now.nowMillis;
+            }
+        }
+        return hasEnoughAnswers() && now.nowMillis - stillSinceMillis >= STILL_MILLIS;
+    }
+
+    private boolean hasEnoughAnswers() {
+        return claimedRounds.size() + 1 >= supermajority;
+    }
+
+    public Optional<String> waitingFor() {
+        if (isOpen()) {
+            return Optional.empty();
+        }
+        if (!hasEnoughAnswers()) {
+            return Optional.of((supermajority - 1 - claimedRounds.size()) + " more peers to say where they stand");
+        }
+        String why = somebodyHoldsNewer
+                ? ", because a peer holds a newer event of this node's than its disk does"
+                : diskIsOriginal ? "" : ", because this node's disk is empty or was restored";
+        return Optional.of("the others to move " + SAFE_ROUNDS_AHEAD + " rounds ahead" + why);
+    }
+}

@@ -1,0 +1,71 @@
+package coop.tidewater.replica.dag;
+
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A well-signed event that is not in the graph yet, for want of a parent. */
+final class BufferedEvent {
+    /** The {@link #sender} of an event from this node's own log. */
+    static final int FROM_LOG = -1;
+
+    final CompactEvent event;
+    final int sender;
+    final long arrivedMillis;
+
+    /** The creator that first needed it, and is blamed for what it needs in turn. */
+    final int sponsor;
+
+    final long oldestParentRound;
+
+    /** Of the parents by other creators. */
+    final long oldestOtherParentRound;
+
+    /** What it last had to wait for. */
+    final List<MissingEvent> awaited = new ArrayList<>(0);
+
+    /** How many of those are still missing. With none it is parked: only a higher floor can admit it. */
+    int missing;
+
+    /** It was not pushed by its creator, in order and at the honest pace. */
+    boolean isOutOfTurn;
+
+    /** It takes up its sender's room. False before it first has to wait, and once admitted or dropped. */
+    boolean isWaiting;
+
+    /** Its compact form will not do, and it is being pulled again with its parents' hashes. */
+    boolean isWantedInFull;
+
+    BufferedEvent(CompactEvent event, int sender, int sponsor, long arrivedMillis, boolean isOutOfTurn) {
+        this.event = event;
+        this.sender = sender;
+        this.sponsor = sponsor;
+        this.arrivedMillis = arrivedMillis;
+        this.isOutOfTurn = isOutOfTurn;
+        long oldest = event.ref().round();
+        long oldestOther = oldest;
+        for (int parent = 0; parent < event.parentCount(); parent++) {
+            long slot = event.parentSlot(parent);
+            oldest = Math.min(oldest, Slot.roundOf(slot));
+            if (Slot.creatorOf(slot) != event.ref().creator()) {
+                oldestOther = Math.min(oldestOther, Slot.roundOf(slot));
+            }
+        }
+        this.oldestParentRound = oldest;
+        this.oldestOtherParentRound = oldestOther;
+    }
+
+    EventRef ref() {
+        return event.ref();
+    }
+
+    long round() {
+        return event.ref().round();
+    }
+
+    boolean isCompact() {
+        return event.wholeEvent() == null;
+    }
+}

@@ -1,0 +1,47 @@
+package coop.tidewater.replica.dag;
+
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+
+import coop.tidewater.replica.wire.EventRequest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An event that is needed and is not in the graph. It may be in the buffer, waiting for parents of its own. */
+final class MissingEvent {
+    final EventRequest request;
+
+    /** The peer whose room it takes up. */
+    final int opener;
+
+    final long openedMillis;
+    final List<BufferedEvent> dependents = new ArrayList<>();
+
+    /** The peers that should hold it, having sent a descendant or listed one as a tip. */
+    final BitSet holders = new BitSet();
+
+    /** The creators of the events that descend from it, any of whom may pay for it. */
+    final BitSet sponsors = new BitSet();
+
+    final BitSet asked = new BitSet(0);
+
+    /** Whether it has holders or sponsors that were not yet passed on to what it waits for. */
+    boolean hasNews;
+
+    boolean isOpen = true;
+
+    /** When to ask next whether its slot holds another event elsewhere. */
+    long probeMillis;
+
+    MissingEvent(EventRequest request, int opener, long nowMillis) {
+        this.request = request;
+        this.opener = opener;
+        this.openedMillis = nowMillis;
+        this.probeMillis = nowMillis + LATE_MILLIS;
+    }
+
+    Stream<BufferedEvent> waitingDependents() {
+        return dependents.stream().filter(dependent -> dependent.isWaiting);
+    }
+}

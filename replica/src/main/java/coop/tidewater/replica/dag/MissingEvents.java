@@ -1,0 +1,294 @@
+package coop.tidewater.replica.dag;
+
+import static coop.tidewater.replica.Tuning.EVENT_PATIENCE_MILLIS;
+import static coop.tidewater.replica.Tuning.MISSING_EVENTS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.fetch.Fetcher;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which events are missing and who holds them, and has them fetched. One lost packet holds up a TCP connection for a round
+ * trip or more, and nearly everything that follows descends from what it carried. So a missing parent is asked for almost at once.
+ *
+ * <p>Whoever honestly holds an event holds its ancestors. So holders are passed down, through the buffer, to what is really
+ * missing, and a liar that was first to send an event cannot hide who else has its parents.
+ */
+final class MissingEvents {
+    private final Roster roster;
+    private final Tips tips;
+    private final BufferedEvents buffered;
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final Counters counters;
+    private final Fetcher<EventRequest> fetcher;
+    private final int delayMillis;
+    private final Map<EventRequest, MissingEvent> open = new LinkedHashMap<>();
+    private final Map<Integer, Integer> countByOpener = new HashMap<>();
+    private final SortedMap<Integer, List<EventRequest>> unsent = new TreeMap<>();
+
+    MissingEvents(
+            Roster roster,
+            Pace pace,
+            Tips tips,
+            BufferedEvents buffered,
+            Peers peers,
+            SendQueue sendQueue,
+            Clock clock,
+            Counters counters) {
+        this.roster = roster;
+        this.tips = tips;
+        this.buffered = buffered;
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.counters = counters;
+        this.delayMillis = pace.pullDelayMillis();
+        // A peer may be asked for as many events at once as it makes in a second.
+        int window = 1 + 1000 / pace.eventMillis();
+        this.fetcher = new Fetcher<>(
+                new Fetcher.Policy(EVENT_PATIENCE_MILLIS, window, window), this::holdersOf, this::ask, peers, clock);
+    }
+
+    void need(EventRequest request, BufferedEvent dependent) {
+        MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : delayMillis);
+        missing.dependents.add(dependent);
+        if (!tips.isForker(dependent.sponsor)) {
+            missing.sponsors.set(dependent.sponsor);
+        }
+        dependent.awaited.add(missing);
+        dependent.missing++;
+    }
+
+    /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
+    void heardOf(long packedSlot, int holder) {
+        open(EventRequest.any(packedSlot), holder, SWEEP_MILLIS);
+    }
+
+    boolean hasRoomFor(int peer) {
+        return peer == BufferedEvent.FROM_LOG || countByOpener.getOrDefault(peer, 0) < MISSING_EVENTS / roster.size();
+    }
+
+    private MissingEvent open(EventRequest request, int holder, long delayMillis) {
+        MissingEvent missing = open.get(request);
+        if (missing == null) {
+            missing = new MissingEvent(request, holder, clock.nowMillis());
+            open.put(request, missing);
+            countByOpener.merge(holder, 1, Integer::sum);
+        }
+        if (copyOf(missing) == null) {
+            fetcher.want(request, delayMillis);
+        }
+        if (holder != BufferedEvent.FROM_LOG && !missing.holders.get(holder)) {
+            missing.holders.set(holder);
+            missing.hasNews = true;
+            fetcher.hurry(request);
+        }
+        return missing;
+    }
+
+    /** The event, if it is in the buffer and need not be pulled again. */
+    private @Nullable BufferedEvent copyOf(MissingEvent missing) {
+        BufferedEvent copy = buffered.find(missing.request);
+        return copy == null || (copy.isWantedInFull && missing.request.isExact()) ? null : copy;
+    }
+
+    /** The event has been taken from its sender, and is in the graph or in the buffer. */
+    void arrived(BufferedEvent event) {
+        for (MissingEvent missing : metBy(event.ref())) {
+            if (copyOf(missing) != null) {
+                fetcher.received(missing.request, event.sender);
+                missing.hasNews = true;
+                passDown(missing);
+            }
+        }
+    }
+
+    /** Closes what the event was missing as, and gives {@code ready} each event that now waits for nothing. */
+    void admitted(BufferedEvent event, Consumer<BufferedEvent> ready) {
+        for (MissingEvent missing : metBy(event.ref())) {
+            if (fetcher.wants(missing.request)) {
+                fetcher.received(missing.request, event.sender);
+            }
+            close(missing, ready);
+        }
+    }
+
+    /** Nobody waits for a parent below the floor. */
+    void closeBelow(long floor, Consumer<BufferedEvent> ready) {
+        open.values().stream()
+                .filter(missing -> missing.request.round() < floor)
+                .toList()
+                .forEach(missing -> close(missing, ready));
+    }
+
+    private void close(MissingEvent missing, Consumer<BufferedEvent> ready) {
+        open.remove(missing.request);
+        missing.isOpen = false;
+        countByOpener.merge(missing.opener, -1, Integer::sum);
+        fetcher.cancel(missing.request);
+        for (BufferedEvent dependent : missing.dependents) {
+            if (--dependent.missing == 0 && dependent.isWaiting) {
+                ready.accept(dependent);
+            }
+        }
+        missing.dependents.clear();
+    }
+
+    private List<MissingEvent> metBy(EventRef event) {
+        if (open.isEmpty()) {
+            return List.of();
+        }
+        return Stream.of(open.get(EventRequest.exactly(event)), open.get(EventRequest.any(event.packedSlot())))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /**
+     * The creators that need the event, the first to have needed it first. A forker can fill a slot any number of times, so for
+     * its events only those count that have asked by hash: a sponsor then pays for nothing but its true ancestors.
+     */
+    IntStream sponsorsOf(EventRef event) {
+        return metBy(event).stream()
+                .filter(this::namesOneEvent)
+                .flatMapToInt(missing -> IntStream.concat(
+                        missing.waitingDependents().limit(1).mapToInt(first -> first.sponsor),
+                        missing.sponsors.stream()))
+                .filter(sponsor -> sponsor != event.creator() && !tips.isForker(sponsor));
+    }
+
+    private boolean namesOneEvent(MissingEvent missing) {
+        return missing.request.isExact() || !tips.isForker(Slot.creatorOf(missing.request.packedSlot()));
+    }
+
+    boolean isAwaited(BufferedEvent event) {
+        return metBy(event.ref()).stream()
+                .flatMap(MissingEvent::waitingDependents)
+                .anyMatch(dependent -> !dependent.equals(event));
+    }
+
+    boolean hasAsked(int peer, EventRef event) {
+        return !open.isEmpty() && metBy(event).stream().anyMatch(missing -> missing.asked.get(peer));
+    }
+
+    /** It stops at what more peers hold than can be lying, which is nearly everything, or this would cost more than the events. */
+    private void passDown(MissingEvent top) {
+        var stack = new ArrayDeque<MissingEvent>();
+        for (MissingEvent above = top; above != null; above = stack.pollLast()) {
+            BufferedEvent copy = above.hasNews ? buffered.find(above.request) : null;
+            if (copy == null) {
+                continue;
+            }
+            above.hasNews = false;
+            for (MissingEvent below : copy.awaited) {
+                boolean hasHolders = below.isOpen && addUpToAnHonestOne(above.holders, below.holders);
+                boolean hasSponsors =
+                        below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors);
+                if (hasHolders) {
+                    fetcher.hurry(below.request);
+                }
+                if (hasHolders || hasSponsors) {
+                    below.hasNews = true;
+                    stack.add(below);
+                }
+            }
+        }
+    }
+
+    private boolean addUpToAnHonestOne(BitSet news, BitSet known) {
+        int before = known.cardinality();
+        if (before <= roster.tolerated()) {
+            known.or(news);
+        }
+        return known.cardinality() > before;
+    }
+
+    /** Forgets what nothing needs any more, and looks after what is stuck in the buffer. */
+    void sweep(boolean mayPull) {
+        for (MissingEvent missing : List.copyOf(open.values())) {
+            BufferedEvent copy = copyOf(missing);
+            if (missing.waitingDependents().findAny().isEmpty()) {
+                // If it is a tip, the next status finds it again.
+                if (clock.nowMillis() - missing.openedMillis > SLOW_MILLIS) {
+                    close(missing, _ -> {});
+                    continue;
+                }
+            } else if (!missing.dependents.getFirst().isWaiting) {
+                missing.dependents.removeIf(dependent -> !dependent.isWaiting);
+            }
+            if (copy == null) {
+                fetcher.want(missing.request, 0);
+            } else if (mayPull) {
+                passDown(missing);
+                probeIfDue(missing, copy);
+            }
+        }
+    }
+
+    /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */
+    private void probeIfDue(MissingEvent missing, BufferedEvent copy) {
+        long now = clock.nowMillis();
+        if (!missing.request.isExact() && now >= missing.probeMillis) {
+            missing.probeMillis = now + Math.min(now - missing.openedMillis, STALL_MILLIS);
+            Peer holder =
+                    peers.choose(holdersOf(missing.request), _ -> peers.random().nextDouble());
+            if (holder != null) {
+                ask(holder, EventRequest.otherThan(copy.ref()));
+            }
+        }
+    }
+
+    private Predicate<Peer> holdersOf(EventRequest request) {
+        BitSet holders = Objects.requireNonNull(open.get(request)).holders;
+        return peer -> holders.get(peer.id);
+    }
+
+    private void ask(Peer peer, EventRequest request) {
+        MissingEvent missing = open.get(request);
+        if (missing != null) {
+            missing.asked.set(peer.id);
+        }
+        unsent.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(request);
+        counters.add(request.isExact() ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
+    }
+
+    /** Sends the pulls that are due, and returns when the next may be. */
+    long tick() {
+        long nextMillis = fetcher.tick();
+        unsent.forEach((peer, requests) -> requests.stream()
+                .gather(Gatherers.windowFixed(Message.Pull.MAX_WANTS))
+                .forEach(some -> sendQueue.send(peer, new Message.Pull(roster.epoch(), some))));
+        unsent.clear();
+        return nextMillis;
+    }
+}

@@ -1,0 +1,295 @@
+package coop.tidewater.replica.fetch;
+
+import static coop.tidewater.replica.Tuning.ANYONE_EVERY_TRIES;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.Reputation;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks peers for what this node lacks, until it has it: events, blocks, chunks or changes of epoch. It asks the quickest holder
+ * that has room. Every fourth try also goes to anyone, so no liar can keep an item to itself. Each peer has a window of its
+ * own, so items that do not exist crowd out nothing that an honest peer holds.
+ *
+ * @param <K> names an item
+ */
+public final class Fetcher<K> {
+    /**
+     * @param patienceMillis how long a peer may take, beyond twice what it usually takes
+     * @param minWindow how many items a peer is asked for at once, to begin with and after a failure
+     * @param maxWindow how far that grows, by one with each answer
+     */
+    public record Policy(int patienceMillis, int minWindow, int maxWindow) {}
+
+    /** How a peer has done as a source of this kind of item. */
+    private final class Source {
+        final Peer peer;
+        int window = policy.minWindow;
+        int awaited;
+
+        /** Also counts what was given up on: a late answer is still taken, or a thin link would never get one. */
+        long unanswered;
+
+        /** What it takes beyond its round trip. The first guess is random, so that liars gain little by being near. */
+        double excessMillis = random.nextDouble(policy.patienceMillis);
+
+        Source(Peer peer) {
+            this.peer = peer;
+        }
+
+        long answerMillis() {
+            return peer.roundTripMillis() + (long) excessMillis;
+        }
+    }
+
+    private final class Request {
+        final K item;
+        final long number = ++requestsMade;
+        long dueMillis;
+        long askedMillis;
+        int tries;
+
+        @Nullable
+        Source asked;
+
+        Request(K item) {
+            this.item = item;
+        }
+    }
+
+    private final Policy policy;
+    private final Function<K, Predicate<Peer>> holdersOf;
+    private final BiConsumer<Peer, K> ask;
+    private final Peers peers;
+    private final Reputation reputation;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Map<K, Request> requests = new HashMap<>();
+    private final Map<Integer, Source> sources = new HashMap<>();
+    private final NavigableSet<Request> schedule =
+            new TreeSet<>(Comparator.comparingLong((Request request) -> request.dueMillis)
+                    .thenComparingLong(request -> request.number));
+    private long requestsMade;
+
+    /** @param ask sends the peer a request for the item */
+    public Fetcher(
+            Policy policy, Function<K, Predicate<Peer>> holdersOf, BiConsumer<Peer, K> ask, Peers peers, Clock clock) {
+        this.policy = policy;
+        this.holdersOf = holdersOf;
+        this.ask = ask;
+        this.peers = peers;
+        this.reputation = peers.reputation();
+        this.random = peers.random();
+        this.clock = clock;
+    }
+
+    /** Begins to ask after this delay, unless the item is wanted already. */
+    public void want(K item, long delayMillis) {
+        if (!requests.containsKey(item)) {
+            var request = new Request(item);
+            requests.put(item, request);
+            reschedule(request, delayMillis);
+        }
+    }
+
+    /** The item has a new holder, who should not have to wait for long behind a slow one. */
+    public void hurry(K item) {
+        Request request = requests.get(item);
+        if (request != null && request.dueMillis - clock.nowMillis() > LATE_MILLIS) {
+            release(request);
+            reschedule(request, 0);
+        }
+    }
+
+    public void cancel(K item) {
+        Request request = requests.remove(item);
+        if (request != null) {
+            schedule.remove(request);
+            release(request);
+        }
+    }
+
+    public void cancelIf(Predicate<K> isNeedless) {
+        schedule.stream()
+                .map(request -> request.item)
+                .filter(isNeedless)
+                .toList()
+                .forEach(this::cancel);
+    }
+
+    public boolean wants(K item) {
+        return requests.containsKey(item);
+    }
+
+    public int size() {
+        return requests.size();
+    }
+
+    /** Whether the peer has been asked for something, and is not overdue. */
+    public boolean awaits(int peer) {
+        return sourceOf(peers.get(peer)).awaited > 0;
+    }
+
+    public boolean isOwedAnAnswerBy(int peer) {
+        return sourceOf(peers.get(peer)).unanswered > 0;
+    }
+
+    /** The peer has sent the item, asked or not. If it proves to be forged, it must be wanted anew. */
+    public void received(K item, int peer) {
+        Request request = answered(item, peer);
+        if (request != null) {
+            Source source = sourceOf(peers.get(peer));
+            long excessMillis = Math.max(0, clock.nowMillis() - request.askedMillis - source.peer.roundTripMillis());
+            source.excessMillis += (excessMillis - source.excessMillis) / SMOOTHING;
+            source.window = Math.min(policy.maxWindow, source.window + 1);
+        }
+        cancel(item);
+    }
+
+    /** The peer says that it does not hold the item. */
+    public void refused(K item, int peer) {
+        Request request = answered(item, peer);
+        if (request != null) {
+            giveUpOn(request);
+            reschedule(request, SWEEP_MILLIS);
+        }
+    }
+
+    /** The peer says that it does not hold something that it was asked for, but not what. */
+    public void refusedAll(int peer) {
+        schedule.stream()
+                .filter(request -> sourceOf(peers.get(peer)).equals(request.asked))
+                .toList()
+                .forEach(request -> refused(request.item, peer));
+    }
+
+    public void disconnected(int peer) {
+        refusedAll(peer);
+        sourceOf(peers.get(peer)).unanswered = 0;
+    }
+
+    /** The request that this answers in time, if any. */
+    private @Nullable Request answered(K item, int peer) {
+        Source source = sources.get(peer);
+        if (source == null) {
+            return null;
+        }
+        source.unanswered = Math.max(0, source.unanswered - 1);
+        Request request = requests.get(item);
+        return request != null && source.equals(request.asked) ? request : null;
+    }
+
+    /** Asks for what is due, and returns when the next item will be. */
+    public long tick() {
+        while (!schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis()) {
+            Request request = schedule.first();
+            giveUpOn(request);
+            reschedule(request, Math.max(1, tryAgain(request)));
+        }
+        return schedule.isEmpty() ? Long.MAX_VALUE : schedule.first().dueMillis;
+    }
+
+    private void giveUpOn(Request request) {
+        Source late = request.asked;
+        if (late != null) {
+            late.window = policy.minWindow;
+            long waitedMillis = Math.max(policy.patienceMillis, clock.nowMillis() - request.askedMillis);
+            late.excessMillis =
+                    Math.clamp(waitedMillis, late.excessMillis, Math.max(late.excessMillis, maxExcessMillis()));
+            if (!isSuspect(late.peer)) {
+                reputation.report(late.peer.id, Offence.UNANSWERED);
+            }
+            release(request);
+        }
+    }
+
+    private long maxExcessMillis() {
+        return Math.max(LATE_MILLIS, 2 * policy.patienceMillis);
+    }
+
+    /** Returns how long to wait. Suspects are asked only for what nobody else holds, and anyone for what nobody does. */
+    private long tryAgain(Request request) {
+        Predicate<Peer> holders = holdersOf.apply(request.item);
+        for (Predicate<Peer> isFit :
+                List.<Predicate<Peer>>of(holders.and(peer -> !isSuspect(peer)), holders, _ -> true)) {
+            Peer free = peers.choose(isFit.and(this::hasRoom), this::cost);
+            if (free != null) {
+                return ask(free, request);
+            }
+            Peer busy = peers.choose(isFit, this::cost);
+            if (busy != null) {
+                return random.nextLong(1 + sourceOf(busy).answerMillis());
+            }
+        }
+        return SWEEP_MILLIS;
+    }
+
+    private long ask(Peer peer, Request request) {
+        Source source = sourceOf(peer);
+        request.asked = source;
+        request.askedMillis = clock.nowMillis();
+        source.awaited++;
+        send(peer, request.item);
+        if (++request.tries % ANYONE_EVERY_TRIES == 0) {
+            // A long shot, which is not waited for and is held against nobody.
+            Peer anyone = peers.choose(other -> other.id != peer.id, _ -> random.nextDouble());
+            if (anyone != null) {
+                send(anyone, request.item);
+            }
+        }
+        return 2 * source.answerMillis() + policy.patienceMillis;
+    }
+
+    private void send(Peer peer, K item) {
+        sourceOf(peer).unanswered++;
+        ask.accept(peer, item);
+    }
+
+    private boolean isSuspect(Peer peer) {
+        return reputation.isSuspect(peer.id, Role.SOURCE);
+    }
+
+    private boolean hasRoom(Peer peer) {
+        Source source = sourceOf(peer);
+        return source.awaited < source.window;
+    }
+
+    private double cost(Peer peer) {
+        Source source = sourceOf(peer);
+        return (source.answerMillis() + 1) * (1 + (double) source.awaited / source.window);
+    }
+
+    private void release(Request request) {
+        if (request.asked != null) {
+            request.asked.awaited--;
+            request.asked = null;
+        }
+    }
+
+    private void reschedule(Request request, long delayMillis) {
+        schedule.remove(request);
+        request.dueMillis = clock.nowMillis() + delayMillis;
+        schedule.add(request);
+    }
+
+    private Source sourceOf(Peer peer) {
+        return sources.computeIfAbsent(peer.id, _ -> new Source(peer));
+    }
+}

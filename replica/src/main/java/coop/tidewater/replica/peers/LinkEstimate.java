@@ -1,0 +1,81 @@
+package coop.tidewater.replica.peers;
+
+import static coop.tidewater.replica.Tuning.CONGESTED_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.LINK_CUT;
+import static coop.tidewater.replica.Tuning.LINK_GAIN;
+import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+
+import coop.tidewater.replica.host.Clock;
+
+/**
+ * What this node's uplink carries. It may be far less than the node was told, so the estimate falls while every echo has had to
+ * queue, and grows back with each that has not. A liar can delay its own echoes, but cannot make one early.
+ */
+public final class LinkEstimate {
+    private final Clock clock;
+    private long configuredBytesPerSecond;
+    private double share = 1;
+    private long unqueuedMillis;
+    private long promptMillis;
+    private boolean areOwnEventsLate;
+
+    public LinkEstimate(Clock clock) {
+        this.clock = clock;
+    }
+
+    public void configure(long bytesPerSecond) {
+        configuredBytesPerSecond = bytesPerSecond;
+    }
+
+    public long configuredBytesPerSecond() {
+        return configuredBytesPerSecond;
+    }
+
+    /** Of the configured rate. */
+    public double share() {
+        return share;
+    }
+
+    public double bytesPerSecond() {
+        return share * configuredBytesPerSecond;
+    }
+
+    /** A liar that always answers late makes a queue look like distance, but no longer one than a slow round trip. */
+    public void sawEcho(Peer peer, long roundTripMillis) {
+        if (roundTripMillis < Math.min(peer.roundTripMillis() + QUEUED_MILLIS, SLOW_MILLIS)) {
+            unqueuedMillis = clock.nowMillis();
+            share = areOwnEventsLate ? share : Math.min(1, share + LINK_GAIN);
+        }
+        if (roundTripMillis < LATE_MILLIS) {
+            promptMillis = clock.nowMillis();
+        }
+        peer.sawRoundTrip(roundTripMillis);
+    }
+
+    /** Own events that are ordered late are the other sign of a weak link. */
+    public void sawOwnEvents(boolean areLate) {
+        areOwnEventsLate = areLate;
+        cutIf(areLate);
+    }
+
+    /** @param hasPeers whether enough are connected for their silence to say anything about the link */
+    public void sweep(boolean hasPeers) {
+        cutIf(hasPeers && isCongested());
+        areOwnEventsLate = false;
+    }
+
+    private void cutIf(boolean isWeak) {
+        share = isWeak ? Math.max(LINK_GAIN, share * LINK_CUT) : share;
+    }
+
+    public boolean isCongested() {
+        return clock.nowMillis() - unqueuedMillis > CONGESTED_MILLIS;
+    }
+
+    /** Whether this node is far from everyone, as it is behind a slow or a congested link. */
+    public boolean isLagging() {
+        return clock.nowMillis() - promptMillis > SLOW_MILLIS;
+    }
+}

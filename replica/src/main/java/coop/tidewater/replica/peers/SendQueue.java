@@ -1,0 +1,131 @@
+package coop.tidewater.replica.peers;
+
+import static coop.tidewater.replica.Tuning.BURST_MILLIS;
+import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
+import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
+
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Everything that goes to peers goes through here. What a round may be waiting for is sent at once. What helps only a node that
+ * is behind waits for the part of the link that the rest leaves, so neither a crowd nor a greedy peer slows this node's gossip.
+ */
+public final class SendQueue {
+    /** What can wait. The lanes get equal bytes, so a flood in one does not starve the other. */
+    public enum Lane {
+        OLD_EVENTS,
+        SYNC
+    }
+
+    private record Waiting(int peer, Message message) {}
+
+    private static final class Backlog {
+        final Queue<Waiting> messages = new ArrayDeque<>();
+        long bytes;
+    }
+
+    private final Effects effects;
+    private final Clock clock;
+    private final LinkEstimate link;
+    private final Rate urgentBytes = new Rate();
+    private final Rate clientBytes = new Rate();
+    private final TokenBucket spareBytes = new TokenBucket();
+    private final Backlog oldEvents = new Backlog();
+    private final Backlog sync = new Backlog();
+
+    /** How much more the old events have had, since both lanes were last waiting. */
+    private long leadBytes;
+
+    public SendQueue(Effects effects, Clock clock, LinkEstimate link) {
+        this.effects = effects;
+        this.clock = clock;
+        this.link = link;
+    }
+
+    public LinkEstimate link() {
+        return link;
+    }
+
+    public void send(int peer, Message message) {
+        urgentBytes.add(clock.nowMillis(), message.sizeBytes());
+        effects.send(peer, message);
+    }
+
+    public void broadcast(int[] peers, Message message) {
+        urgentBytes.add(clock.nowMillis(), peers.length * message.sizeBytes());
+        effects.broadcast(peers, message);
+    }
+
+    /** Answers to clients share the link, though they do not pass through here. */
+    public void sentToClients(long bytes) {
+        clientBytes.add(clock.nowMillis(), bytes);
+    }
+
+    /** The caller bounds what waits, by {@link #waitingBytes}. */
+    public void sendLater(Lane lane, int peer, Message message) {
+        backlog(lane).messages.add(new Waiting(peer, message));
+        backlog(lane).bytes += message.sizeBytes();
+    }
+
+    public long waitingBytes(Lane lane) {
+        return backlog(lane).bytes;
+    }
+
+    /** An answer must not reach the peer's next link, where nobody has asked for it. */
+    public void disconnected(int peer) {
+        for (Backlog backlog : List.of(oldEvents, sync)) {
+            backlog.messages.removeIf(waiting -> waiting.peer == peer);
+            backlog.bytes = backlog.messages.stream()
+                    .mapToLong(waiting -> waiting.message.sizeBytes())
+                    .sum();
+        }
+    }
+
+    public double spareBytesPerSecond() {
+        // A node with very many clients has those of a peer that is down, and is relieved only once that has caught up.
+        double clientShare = Math.min(shareOf(clientBytes), (BUSY_LINK_SHARE - MIN_SPARE_SHARE) / 2);
+        double usedShare = shareOf(urgentBytes) + clientShare;
+        return Math.max(MIN_SPARE_SHARE, BUSY_LINK_SHARE - usedShare)
+                * Math.max(MIN_SPARE_SHARE, link.share())
+                * link.configuredBytesPerSecond();
+    }
+
+    private double shareOf(Rate bytes) {
+        return bytes.perSecond(clock.nowMillis()) / link.configuredBytesPerSecond();
+    }
+
+    /** Sends what the link has room for, and returns when it will have more. */
+    public long tick() {
+        while (!oldEvents.messages.isEmpty() || !sync.messages.isEmpty()) {
+            double perSecond = spareBytesPerSecond();
+            double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);
+            if (balance < 0) {
+                return clock.nowMillis() + 1 + (long) (-balance * 1000 / perSecond);
+            }
+            boolean areBothWaiting = !oldEvents.messages.isEmpty() && !sync.messages.isEmpty();
+            boolean isOldEvent = areBothWaiting ? leadBytes <= 0 : sync.messages.isEmpty();
+            long bytes = sendNext(isOldEvent ? oldEvents : sync);
+            leadBytes = !areBothWaiting ? 0 : leadBytes + (isOldEvent ? bytes : -bytes);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long sendNext(Backlog backlog) {
+        Waiting next = backlog.messages.remove();
+        long bytes = next.message.sizeBytes();
+        backlog.bytes -= bytes;
+        spareBytes.spend(bytes);
+        effects.send(next.peer, next.message);
+        return bytes;
+    }
+
+    private Backlog backlog(Lane lane) {
+        return lane == Lane.SYNC ? sync : oldEvents;
+    }
+}

@@ -1,0 +1,67 @@
+package coop.tidewater.replica;
+
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.peers.LinkEstimate;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.Reputation;
+import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.wire.Message;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** What a part of the replica is given: node 0 of a roster, connected to all the others, with a clock that the test moves. */
+public final class TestNode implements Clock {
+    public record Sent(int peer, Message message) {}
+
+    public final List<Sent> sent = new ArrayList<>();
+    public final Counters counters = new Counters();
+    public final Reputation reputation = new Reputation(this, counters);
+    public final LinkEstimate link = new LinkEstimate(this);
+    public final Effects effects = (Effects) Proxy.newProxyInstance(
+            Effects.class.getClassLoader(),
+            new Class<?>[] {Effects.class},
+            (_, method, arguments) -> method.getName().equals("send")
+                    ? sent.add(new Sent((int) arguments[0], (Message) arguments[1]))
+                    : null);
+    public final SendQueue sendQueue = new SendQueue(effects, this, link);
+    public final Peers peers;
+
+    private long nowMillis;
+
+    public TestNode(int rosterSize) {
+        List<Seat> seats =
+                IntStream.range(0, rosterSize).mapToObj(TestNode::seat).toList();
+        peers = new Peers(new Roster(0, seats), 0, reputation, new SplittableRandom(1));
+        seats.stream().skip(1).forEach(seat -> peers.connected(seat.id(), seat.nodeKey()));
+        link.configure(Pace.TARGET_UPLINK_BYTES_PER_SECOND);
+    }
+
+    private static Seat seat(int id) {
+        var key = PublicKey.of(ByteBuffer.allocate(PublicKey.BYTES).putInt(id).array());
+        return new Seat(id, key, BlsPublicKey.of(new byte[BlsPublicKey.BYTES]), key, "node:" + (id + 1));
+    }
+
+    public void pass(long millis) {
+        nowMillis += millis;
+    }
+
+    @Override
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long wallMillis() {
+        return nowMillis;
+    }
+}

@@ -1,0 +1,120 @@
+package coop.tidewater.replica.create;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.create.DoubleSignGuard.Situation;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 of four has just started. Its log, if it has one, ends in round 10. */
+class DoubleSignGuardTest {
+    private static final EventRef LOGGED = own(10, 1);
+    private static final long LONG_AFTER_MILLIS = 60_000;
+
+    @Test
+    void nothingIsSignedUntilASupermajorityHasAnswered() {
+        var guard = new DoubleSignGuard(3, true, LOGGED);
+        guard.answered(1, 10, 0);
+        guard.answered(1, 10, 0);
+
+        assertThat(maySignInAStall(guard, 100)).isFalse();
+    }
+
+    @Test
+    void theFirstEventIsThreeRoundsAboveEveryAnswer() {
+        DoubleSignGuard guard = answered(false, null, 20, 21);
+
+        assertThat(guard.maySign(23, false, at(0, 23))).isFalse();
+        assertThat(guard.maySign(24, false, at(0, 24))).isTrue();
+    }
+
+    @Test
+    void andAboveItsOwnLog() {
+        DoubleSignGuard guard = answered(true, LOGGED, 5, 5);
+
+        assertThat(guard.maySign(12, true, at(0, 12))).isFalse();
+        assertThat(guard.maySign(13, true, at(0, 13))).isTrue();
+    }
+
+    @Test
+    void aClaimThatTheGraphHasNotReachedIsNeitherBelievedNorCounted() {
+        DoubleSignGuard guard = answered(false, null, 20, 1_000_000);
+        assertThat(guard.maySign(30, false, at(0, 30))).isFalse();
+
+        guard.answered(3, 20, 0);
+        assertThat(guard.maySign(30, false, at(0, 30))).isTrue();
+    }
+
+    @Test
+    void aStallIsEndedFromAnOriginalDiskAlone() {
+        assertThat(answered(true, LOGGED, 10, 10).maySign(10, true, at(0, 10))).isFalse();
+        assertThat(maySignInAStall(answered(true, LOGGED, 10, 10), 10)).isTrue();
+        assertThat(maySignInAStall(answered(false, LOGGED, 10, 10), 10)).isFalse();
+    }
+
+    @Test
+    void andNotIfAPeerHoldsANewerEvent() {
+        DoubleSignGuard guard = answered(true, LOGGED, 10, 10);
+        guard.heardOfOwn(own(10, 2));
+
+        assertThat(maySignInAStall(guard, 10)).isFalse();
+        assertThat(guard.mayBeCountedOn()).isFalse();
+    }
+
+    @Test
+    void aNodeThatIsCatchingUpDoesNotTakeItsOwnStillGraphForAStall() {
+        DoubleSignGuard guard = answered(true, LOGGED, 10, 10);
+
+        assertThat(guard.maySign(10, true, new Situation(0, 10, false))).isFalse();
+        assertThat(guard.maySign(10, true, new Situation(LONG_AFTER_MILLIS, 10, false)))
+                .isFalse();
+    }
+
+    @Test
+    void anEventWithoutItsSelfParentIsTwoRoundsLater() {
+        DoubleSignGuard guard = answered(true, LOGGED, 10, 10);
+        guard.signed(own(13, 0));
+
+        assertThat(guard.maySign(14, false, at(0, 14))).isFalse();
+        assertThat(guard.maySign(15, false, at(0, 15))).isTrue();
+    }
+
+    @Test
+    void anOlderOwnEventThatComesAgainIsNotTakenForTheNewest() {
+        DoubleSignGuard guard = answered(true, LOGGED, 10, 10);
+        guard.admittedOwn(own(10, 0), false);
+
+        assertThat(guard.nextSlot(0, 10)).isEqualTo(new Slot(0, 10, 2));
+    }
+
+    @Test
+    void anotherCopyOfTheNodeIsNoticed() {
+        DoubleSignGuard guard = answered(true, LOGGED, 10, 10);
+        guard.signed(own(13, 0));
+
+        assertThat(guard.admittedOwn(own(11, 0), false)).isTrue();
+        assertThat(guard.admittedOwn(own(13, 0), true)).isFalse();
+        assertThat(guard.admittedOwn(own(13, 1), false)).isFalse();
+    }
+
+    private static boolean maySignInAStall(DoubleSignGuard guard, long round) {
+        return guard.maySign(round, true, at(0, round)) || guard.maySign(round, true, at(LONG_AFTER_MILLIS, round));
+    }
+
+    private static DoubleSignGuard answered(boolean diskIsOriginal, EventRef logged, long first, long second) {
+        var guard = new DoubleSignGuard(3, diskIsOriginal, logged);
+        guard.answered(1, first, 0);
+        guard.answered(2, second, 0);
+        return guard;
+    }
+
+    private static Situation at(long millis, long highestRound) {
+        return new Situation(millis, highestRound, true);
+    }
+
+    private static EventRef own(long round, int index) {
+        return new EventRef(new Slot(0, round, index), Hash.ZERO);
+    }
+}

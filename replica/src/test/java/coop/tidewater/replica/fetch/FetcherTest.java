@@ -1,0 +1,112 @@
+package coop.tidewater.replica.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.peers.Offence;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FetcherTest {
+    private static final int WINDOW = 4;
+
+    private record Ask(int peer, String item) {}
+
+    private final TestNode node = new TestNode(7);
+    private final Map<String, Set<Integer>> holders = new HashMap<>();
+    private final List<Ask> asks = new ArrayList<>();
+    private final Fetcher<String> fetcher = new Fetcher<>(
+            new Fetcher.Policy(60, 1, WINDOW),
+            item -> peer -> holders.get(item).contains(peer.id),
+            (peer, item) -> asks.add(new Ask(peer.id, item)),
+            node.peers,
+            node);
+
+    @Test
+    void aNearPeerThatLeavesAPullUnansweredIsPassedOver() {
+        node.link.sawEcho(node.peers.get(1), 20);
+        want("first", 1, 2);
+        run(500);
+        fetcher.received("first", 2);
+        want("second", 1, 2);
+
+        assertThat(asks).containsExactly(new Ask(1, "first"), new Ask(2, "first"), new Ask(2, "second"));
+    }
+
+    @Test
+    void aLoneHolderIsAskedAgainHoweverOftenItFailsAndNowAndThenAnyone() {
+        want("withheld", 1);
+        run(600_000);
+
+        assertThat(asks).filteredOn(ask -> ask.peer() == 1).hasSizeGreaterThan(300);
+        assertThat(asks).map(Ask::peer).contains(2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void itemsThatDoNotExistTakeNoRoomFromAnHonestPeer() {
+        IntStream.range(0, 1_000).forEach(junk -> want("junk " + junk, 1));
+        run(5_000);
+        want("sound", 2);
+
+        assertThat(asks.getLast()).isEqualTo(new Ask(2, "sound"));
+    }
+
+    @Test
+    void aNewHolderDoesNotWaitBehindASlowOne() {
+        want("item", 1);
+        holders.put("item", Set.of(2));
+        fetcher.hurry("item");
+        fetcher.tick();
+
+        assertThat(asks).map(Ask::peer).containsExactly(1, 2);
+    }
+
+    @Test
+    void aPeerIsAskedForMoreAsItDeliversUpToItsWindow() {
+        for (int item = 0; item < 2 * WINDOW; item++) {
+            want("delivered " + item, 1);
+            fetcher.received("delivered " + item, 1);
+        }
+        asks.clear();
+        IntStream.range(0, 100).forEach(item -> want("next " + item, 1));
+
+        assertThat(asks).hasSize(WINDOW);
+    }
+
+    @Test
+    void aForgerIsAskedOnlyForWhatNobodyElseHolds() {
+        node.reputation.report(1, Offence.FORGED_ANSWER);
+        IntStream.range(0, 10).forEach(item -> want("shared " + item, 1, 2));
+        want("its own", 1);
+
+        assertThat(asks).filteredOn(ask -> ask.peer() == 1).containsExactly(new Ask(1, "its own"));
+    }
+
+    @Test
+    void aLateAnswerIsStillOwedAndOneThatWasNotAskedForIsNot() {
+        want("item", 1);
+        fetcher.cancel("item");
+
+        assertThat(fetcher.isOwedAnAnswerBy(1)).isTrue();
+        fetcher.received("item", 1);
+        assertThat(fetcher.isOwedAnAnswerBy(1)).isFalse();
+    }
+
+    private void want(String item, Integer... heldBy) {
+        holders.put(item, Set.of(heldBy));
+        fetcher.want(item, 0);
+        fetcher.tick();
+    }
+
+    private void run(int millis) {
+        for (int passed = 0; passed < millis; passed += 10) {
+            node.pass(10);
+            fetcher.tick();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package coop.tidewater.replica.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.peers.SendQueue.Lane;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SendQueueTest {
+    private static final Message LONG = new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]);
+    private static final Message SHORT = new Message.Slice(1, new byte[1_000]);
+
+    private final TestNode node = new TestNode(4);
+    private final SendQueue queue = node.sendQueue;
+
+    @Test
+    void whatIsUrgentGoesAheadOfWhatCanWait() {
+        IntStream.range(0, 100).forEach(_ -> queue.sendLater(Lane.SYNC, 1, LONG));
+        queue.tick();
+        queue.send(2, SHORT);
+
+        assertThat(node.sent).hasSizeLessThan(10).last().isEqualTo(new TestNode.Sent(2, SHORT));
+    }
+
+    @Test
+    void theLanesShareWhatIsSpareByBytes() {
+        IntStream.range(0, 1_000).forEach(_ -> queue.sendLater(Lane.SYNC, 1, LONG));
+        IntStream.range(0, 50_000).forEach(_ -> queue.sendLater(Lane.OLD_EVENTS, 2, SHORT));
+        while (node.nowMillis() < 1_000) {
+            node.pass(queue.tick() - node.nowMillis());
+        }
+
+        double half = queue.spareBytesPerSecond() / 2;
+        assertThat(List.of(bytesTo(1), bytesTo(2))).allMatch(bytes -> Math.abs(bytes / half - 1) < 0.05);
+    }
+
+    @Test
+    void clientsTakeFromWhatIsLeftForAReturningPeerButNeverMostOfIt() {
+        double idle = queue.spareBytesPerSecond();
+        queue.sentToClients(1 << 30);
+
+        assertThat(queue.spareBytesPerSecond()).isStrictlyBetween(idle / 2, idle);
+    }
+
+    private long bytesTo(int peer) {
+        return node.sent.stream()
+                .filter(sent -> sent.peer() == peer)
+                .mapToLong(sent -> sent.message().sizeBytes())
+                .sum();
+    }
+}
