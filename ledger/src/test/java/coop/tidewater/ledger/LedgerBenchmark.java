@@ -6,6 +6,7 @@ import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
@@ -21,12 +22,15 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +40,7 @@ import java.util.stream.Stream;
  * <pre>
  * LedgerBenchmark found FOLDER MEMBERS POST_GIGABYTES
  * LedgerBenchmark run FOLDER ACTIONS_PER_BLOCK SECONDS READS_PER_SECOND
+ * LedgerBenchmark pay FOLDER BATCHES_PER_BLOCK
  * </pre>
  *
  * A run ends without closing the ledger, so the next starts as after a crash. Members are drawn uniformly, which is the
@@ -86,8 +91,13 @@ final class LedgerBenchmark {
         System.out.printf(
                 "opened in %.1f s at position %d%n",
                 (System.nanoTime() - start) / 1e9, ledger.applied().position());
-        new LedgerBenchmark(ledger)
-                .run(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+        var benchmark = new LedgerBenchmark(ledger);
+        if (arguments[0].equals("pay")) {
+            IntStream.range(0, 2).forEach(month -> benchmark.payEveryone(Integer.parseInt(arguments[2])));
+        } else {
+            benchmark.run(
+                    Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+        }
         Runtime.getRuntime().halt(0);
     }
 
@@ -138,6 +148,49 @@ final class LedgerBenchmark {
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
     }
 
+    /** Each treasury pays its members in one run, as fast as the ledger goes. Neighbours in the tree are paid far apart. */
+    private void payEveryone(int blockBatches) {
+        var batches = new ArrayList<Action>();
+        for (int treasury = 0; treasury < TREASURIES; treasury++) {
+            var rows = new ArrayList<Operation.Transfer>();
+            for (int member = treasury; member < nextNumbers.length; member += TREASURIES) {
+                rows.add(new Operation.Transfer(member, 1));
+            }
+            Collections.shuffle(rows, random);
+            var run = new PaymentRun("wages at " + ledger.applied().position(), rows);
+            for (int batch = 0; batch < run.id().batches(); batch++) {
+                batches.add(unsigned(treasury, run.batch(batch)));
+            }
+        }
+        Collections.shuffle(batches, random);
+        long payments = -ledger.applied().position() - batches.size();
+        long cpuBefore = processCpuNanos();
+        long pausedBefore = collectorMillis();
+        long start = System.nanoTime();
+        var uncertified = new ArrayDeque<Applied>();
+        batches.stream().gather(Gatherers.windowFixed(blockBatches)).forEach(block -> {
+            var event = new CheckedEvent(Hash.ZERO, 0, block, List.of());
+            uncertified.add(ledger.apply(0, ledger.applied().nextRound(), System.currentTimeMillis(), List.of(event))
+                    .orElseThrow());
+            if (uncertified.size() > CERTIFICATE_LAG_BLOCKS) {
+                ledger.certify(Town.certified(uncertified.remove()));
+            }
+        });
+        uncertified.forEach(applied -> ledger.certify(Town.certified(applied)));
+        ledger.sync();
+        payments += ledger.applied().position();
+        System.out.printf(
+                "%d payments of %.1f bytes applied, certified and synced in %.1f s; %.1f core-seconds, collector %d ms%n",
+                payments,
+                (double) batches.stream()
+                                .mapToLong(batch -> batch.bytes().length)
+                                .sum()
+                        / payments,
+                (System.nanoTime() - start) / 1e9,
+                (processCpuNanos() - cpuBefore) / 1e9,
+                collectorMillis() - pausedBefore);
+    }
+
     private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos) {}
 
     private Timings runBlocks(int blockActions, int seconds) {
@@ -184,6 +237,10 @@ final class LedgerBenchmark {
         } else {
             operation = new Operation.Join(random.nextInt(SPACES));
         }
+        return unsigned(signer, operation);
+    }
+
+    private Action unsigned(int signer, Operation operation) {
         return Action.create(
                 ledger.genesis().hash(),
                 signer,

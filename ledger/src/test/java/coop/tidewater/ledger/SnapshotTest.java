@@ -260,7 +260,7 @@ class SnapshotTest {
         restoreHotState(open(store));
 
         assertThat(fetched.stream().filter(id -> id.kind() != PieceId.Kind.MANIFEST))
-                .hasSize(6)
+                .hasSize(7)
                 .doesNotHaveDuplicates();
     }
 

@@ -10,8 +10,11 @@ final class ProgressBar implements AutoCloseable {
 
     private final Home home;
     private final int rows;
+
+    @SuppressWarnings("SystemConsoleNull") // It is null again since JDK 25.
     private final boolean isTerminal =
             System.console() != null && System.console().isTerminal();
+
     private long shownNanos = System.nanoTime();
 
     ProgressBar(Home home, int rows) {
