@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
 
 /** Linux ignores Java's thread priorities, but gives each thread a niceness of its own. Only speed depends on it. */
 public final class Niceness implements AutoCloseable {
@@ -18,6 +19,14 @@ public final class Niceness implements AutoCloseable {
 
     private Niceness(int changedSteps) {
         this.changedSteps = changedSteps;
+    }
+
+    /** Its threads get only the processor time that others leave. */
+    public static ThreadFactory humbly(ThreadFactory threads) {
+        return work -> threads.newThread(() -> {
+            yieldToOtherThreads();
+            work.run();
+        });
     }
 
     static void yieldToOtherThreads() {

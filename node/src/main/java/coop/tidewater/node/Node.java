@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.DataFolder;
@@ -102,7 +103,9 @@ public final class Node implements AutoCloseable {
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
-        ApiServer api = keep(ApiServer.start(config.api().resolve(), config.tls(), ledger, host, intake, registry));
+        var budget = ApiBudget.of(config.uplinkBytesPerSecond(), mesh.traffic().sentBytes::sum);
+        ApiServer api =
+                keep(ApiServer.start(config.api().resolve(), config.tls(), budget, ledger, host, intake, registry));
 
         var log = new LogWriter(
                 recovery.log(),
@@ -135,7 +138,7 @@ public final class Node implements AutoCloseable {
                         config.uplinkBytesPerSecond(),
                         config.sharesChecking(),
                         config.replayLimit())
-                .withMempool(Runtime.getRuntime().maxMemory() * 3 / 32);
+                .withMempool(budget.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         var metrics = new Metrics(registry);

@@ -11,8 +11,8 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import coop.tidewater.replica.mempool.IncomingAction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +21,12 @@ import java.util.Optional;
 final class ActionValidator {
     /** For a signer that has no account, whose action goes no further. */
     private static final Affiliation NONE = new Affiliation(0, 1);
+
+    private static final Problem FORGED =
+            new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key");
+
+    /** A bad signature costs its sender the turns of some fifteen good ones. A proxy that passes on a few hardly notices. */
+    private static final long FINE_NANOS = 1_000_000;
 
     private final Ledger ledger;
     private final Hash network;
@@ -36,12 +42,14 @@ final class ActionValidator {
         this.desk = desk;
     }
 
-    void serve(List<Ticket> turn) {
+    /** Returns the fine for its forgeries, in nanoseconds. */
+    long serve(List<Ticket> turn) {
         NodeStatus status = host.status();
         if (!status.isServing()) {
             turn.forEach(ticket -> ticket.answer(Reads.notReady(status)));
-            return;
+            return 0;
         }
+        int forgeries = 0;
         long checkedAtHeight = ledger.certified().header().height();
         var passed = new ArrayList<PendingActions.Arrival>(turn.size());
         for (Ticket ticket : turn) {
@@ -56,9 +64,10 @@ final class ActionValidator {
                         coop.coop(),
                         coop.weight(),
                         submit.isRepeat());
-                answerAtOnce(action, incoming)
-                        .ifPresentOrElse(
-                                ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+                Optional<Response> answer = answerAtOnce(action, incoming);
+                answer.ifPresentOrElse(
+                        ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+                forgeries += answer.filter(FORGED::equals).isPresent() ? 1 : 0;
             } catch (MalformedException e) {
                 ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));
             } catch (RuntimeException e) {
@@ -68,6 +77,7 @@ final class ActionValidator {
         if (!passed.isEmpty()) {
             desk.take(passed, checkedAtHeight);
         }
+        return forgeries * FINE_NANOS;
     }
 
     /** Empty if the action is to be ordered. The signature, which costs the most, is checked last. */

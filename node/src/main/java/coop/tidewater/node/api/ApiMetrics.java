@@ -15,15 +15,23 @@ final class ApiMetrics {
     private final CounterDataPoint receipts;
     private final CounterDataPoint reads;
     private final Counter problems;
+    private final CounterDataPoint sentBytes;
+    private final Counter evictions;
     private final Histogram receiptWait;
+    private volatile long connections;
+    private volatile long memoryBytes;
 
-    ApiMetrics(PrometheusRegistry registry, LongSupplier connections, LongSupplier pendingActions) {
+    ApiMetrics(PrometheusRegistry registry, LongSupplier pendingActions) {
         receipts = counter("commons_api_receipts_total", "Receipts given to clients")
                 .register(registry);
         reads = counter("commons_api_reads_total", "Proved reads given to clients")
                 .register(registry);
         problems = counter("commons_api_problems_total", "Requests answered with a problem")
                 .labelNames("code")
+                .register(registry);
+        sentBytes = counter("commons_api_sent_bytes_total", "Sent to clients").register(registry);
+        evictions = counter("commons_api_evictions_total", "Connections closed to make room, by what was short")
+                .labelNames("short_of")
                 .register(registry);
         receiptWait = Histogram.builder()
                 .name("commons_api_receipt_wait_seconds")
@@ -32,7 +40,8 @@ final class ApiMetrics {
                 .classicUpperBounds(0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30)
                 .withoutExemplars()
                 .register(registry);
-        gauge("commons_api_connections", "Clients connected", connections, registry);
+        gauge("commons_api_connections", "Clients connected", () -> connections, registry);
+        gauge("commons_api_memory_bytes", "Held for clients, against their budget", () -> memoryBytes, registry);
         gauge("commons_api_pending_actions", "Actions taken here that have no receipt yet", pendingActions, registry);
     }
 
@@ -46,6 +55,19 @@ final class ApiMetrics {
                 .help(help)
                 .callback(sample -> sample.call((double) value.getAsLong()))
                 .register(registry);
+    }
+
+    void sent(int bytes) {
+        sentBytes.inc(bytes);
+    }
+
+    void tookRoom(String shortOf) {
+        evictions.labelValues(shortOf).inc();
+    }
+
+    void holding(long connectionCount, long bytes) {
+        connections = connectionCount;
+        memoryBytes = bytes;
     }
 
     long receiptsGiven() {

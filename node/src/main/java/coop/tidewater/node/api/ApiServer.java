@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.node.Niceness;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.net.Gathering;
 import coop.tidewater.protocol.action.Action;
@@ -9,13 +10,20 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Response;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -35,13 +43,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
  * A node's door to its clients; docs/PROTOCOL.md describes it from the outside.
  *
- * <p>An action comes in by the {@link Router} or a {@link WebSocket}, waits its connection's turn in a {@link Lane}, is
+ * <p>A {@link Caller} reads its {@link ClientSocket} when the I/O thread's {@link FairScheduler} gives it a turn. An action
+ * then comes through the {@link Router} or a {@link WebSocket}, waits in a {@link Lane} for a turn on the signature pool, is
  * checked by the {@link ActionValidator}, and lies on the {@link PendingActions} until its block is certified. Its receipt goes back through
- * the {@link Caller} to a {@link Responder}. A read takes another lane, to {@link Reads}.
+ * the caller to a {@link Responder}. A read takes another lane, to {@link Reads}.
  */
 public final class ApiServer implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
@@ -49,35 +59,55 @@ public final class ApiServer implements AutoCloseable {
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
     private static final Duration GATHERING_PERIOD = Duration.ofMillis(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
-    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
+    private static final int ACTIONS_PER_TURN = 64;
+    private static final int READS_PER_TURN = 16;
 
+    /** Enough that a flood of connections does not fill the kernel's queue, where nothing is fair. */
+    private static final int ACCEPTS_PER_TURN = 128;
+
+    /** Each is much shorter than the I/O thread's gathering period, in which no slot is refilled. */
+    private static final int HANDSHAKE_SLOTS = 32;
+
+    /** Blocks, statements, feeds and the graph get this part of one core between them. */
+    private static final double DOWNLOADS_SHARE = 0.5;
+
+    /** What may wait for a client in the kernel, whose buffers no budget of ours would count. */
+    private static final int SOCKET_BYTES = 64 << 10;
+
+    private final int cores = Runtime.getRuntime().availableProcessors();
     private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory("api-io", true),
-            NioIoHandler.newFactory(SelectorProvider.provider(), () -> new Gathering(GATHERING_PERIOD)));
+            Epoll.isAvailable()
+                    ? EpollIoHandler.newFactory(0, () -> new Gathering(GATHERING_PERIOD))
+                    : NioIoHandler.newFactory(SelectorProvider.provider(), () -> new Gathering(GATHERING_PERIOD)));
     private final ScheduledExecutorService deskThread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("api-desk", true));
     private final ExecutorService readers =
             Executors.newFixedThreadPool(READER_THREADS, new DefaultThreadFactory("api-reader", true));
-    private final ConnectionLimiter doorway = new ConnectionLimiter();
+    private final ExecutorService explorer =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("api-explorer", true));
+    private final ExecutorService handshakers = Executors.newFixedThreadPool(
+            Math.max(1, cores / 2), Niceness.humbly(new DefaultThreadFactory("api-tls", true)));
 
     private final Optional<ApiTls> tls;
     private final Ledger ledger;
-    private final Host host;
+
     private final PendingActions desk;
     private final HeldReads heldReads;
     private final Reads reads;
     private final Pages pages;
-    private final ApiMetrics metrics;
+
     private final ExplorerApi gallery;
-    private final Lane.Destination toIntake;
-    private final Lane.Destination toQuickReads;
-    private final Lane.Destination toReads;
+    private final FairScheduler readTurns;
+    private final FairScheduler handshakeTurns;
+    private final Caller.Services services;
     private final Channel listener;
 
     private ApiServer(
             InetSocketAddress address,
             Optional<ApiTls> tls,
+            ApiBudget budget,
             Ledger ledger,
             Host host,
             Executor signaturePool,
@@ -85,18 +115,37 @@ public final class ApiServer implements AutoCloseable {
             throws IOException {
         this.tls = tls;
         this.ledger = ledger;
-        this.host = host;
+
         this.desk = new PendingActions(ledger, host, this::onDeskThread, this::conclude);
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
         this.pages = new Pages(ledger, host, registry);
-        this.metrics = new ApiMetrics(registry, doorway::size, desk::size);
-        this.gallery = new ExplorerApi(ledger, host, metrics);
-        this.toIntake = new Lane.Destination(signaturePool, new ActionValidator(ledger, host, reads, desk)::serve);
-        // What is in memory is read on the I/O thread: to wake another would cost more than the read.
-        this.toQuickReads = new Lane.Destination(Runnable::run, reads::serve);
-        this.toReads = new Lane.Destination(readers, reads::serve);
+        var metrics = new ApiMetrics(registry, desk::size);
+
+        // Twice as many slots as threads, so that a thread finds its next job without waiting for the I/O thread.
+        EventLoop loop = io.next();
+        var actionTurns = new FairScheduler(loop, signaturePool, Math.max(2, cores));
+        var downloadTurns = new FairScheduler(loop, explorer, 1).rationedTo(DOWNLOADS_SHARE);
+        this.readTurns = new FairScheduler(loop, readers, 2 * READER_THREADS);
+        this.handshakeTurns = new FairScheduler(loop, handshakers, HANDSHAKE_SLOTS);
+        this.gallery = new ExplorerApi(ledger, host, downloadTurns, metrics);
+        ToLongFunction<List<Ticket>> read = turn -> {
+            reads.serve(turn);
+            return 0;
+        };
+        this.services = new Caller.Services(
+                host,
+                metrics,
+                new ConnectionLimiter(budget, metrics),
+                new ClientUplink(budget, loop, metrics),
+                new FairScheduler(loop),
+                // What is in memory is read on the I/O thread: to wake another would cost more than the read.
+                reads::serve,
+                new Lane.Destination(
+                        actionTurns, ACTIONS_PER_TURN, new ActionValidator(ledger, host, reads, desk)::serve),
+                new Lane.Destination(readTurns, READS_PER_TURN, read),
+                new Lane.Destination(downloadTurns, 1, read));
         this.listener = listen(address);
         long intervalMillis = REVIEW_INTERVAL.toMillis();
         deskThread.scheduleWithFixedDelay(
@@ -107,19 +156,20 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             InetSocketAddress address, Ledger ledger, Host host, Executor signaturePool, PrometheusRegistry registry)
             throws IOException {
-        return start(address, Optional.empty(), ledger, host, signaturePool, registry);
+        return start(address, Optional.empty(), ApiBudget.withAnyUplink(), ledger, host, signaturePool, registry);
     }
 
     public static ApiServer start(
             InetSocketAddress address,
             Optional<NodeConfig.Tls> tlsFiles,
+            ApiBudget budget,
             Ledger ledger,
             Host host,
             Executor signaturePool,
             PrometheusRegistry registry)
             throws IOException {
         Optional<ApiTls> tls = tlsFiles.isPresent() ? Optional.of(new ApiTls(tlsFiles.get())) : Optional.empty();
-        return new ApiServer(address, tls, ledger, host, signaturePool, registry);
+        return new ApiServer(address, tls, budget, ledger, host, signaturePool, registry);
     }
 
     public InetSocketAddress address() {
@@ -130,11 +180,15 @@ public final class ApiServer implements AutoCloseable {
     public void certified(Receipts receipts) {
         onDeskThread(() -> {
             desk.hand(receipts);
-            heldReads.review();
+            heldReads.release();
         });
     }
 
     private void review() {
+        FairScheduler.post(io.next(), () -> {
+            services.uplink().review();
+            gallery.review();
+        });
         desk.review();
         heldReads.review();
     }
@@ -170,10 +224,24 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private Channel listen(InetSocketAddress address) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(io)
-                .channel(NioServerSocketChannel.class)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+        // Left to guess whether more are waiting, Netty accepts one connection in each gathering period.
+        var server = new ServerBootstrap();
+        if (Epoll.isAvailable()) {
+            server.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) SOCKET_BYTES);
+        }
+        ChannelFuture bound = server.group(io)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_TURN))
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(64, 1024, ClientSocket.SLICE_BYTES))
+                // The usual allocator does not reuse the gaps that closed connections leave, and held 2.4 times the
+                // budget.
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -192,19 +260,18 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (!doorway.admits(channel)) {
-            channel.close();
-            return;
-        }
-        tls.ifPresent(secure -> channel.pipeline().addLast(secure.newHandler(channel.alloc())));
-        var caller = new Caller(channel, toIntake, toQuickReads, toReads, host, metrics);
+        Source source = services.limiter().sourceAt(((InetSocketAddress) channel.remoteAddress()).getAddress());
+        var caller = new Caller(channel, source, services);
+        channel.pipeline().addLast(caller.socket());
+        tls.ifPresent(secure -> channel.pipeline().addLast(new TlsHandshake(caller, handshakeTurns, secure.context())));
         channel.pipeline()
                 .addLast(
+                        caller.socket().newMeter(),
                         new IdleStateHandler(0, Limits.IDLE_TIMEOUT.toMillis(), 0, TimeUnit.MILLISECONDS),
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
                         new WholeRequests(),
-                        new Router(caller, ledger, pages, gallery, readers),
+                        new Router(caller, ledger, pages, gallery, readTurns),
                         caller);
     }
 
@@ -214,6 +281,7 @@ public final class ApiServer implements AutoCloseable {
         io.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).syncUninterruptibly();
         deskThread.close();
         readers.close();
-        gallery.close();
+        explorer.close();
+        handshakers.close();
     }
 }

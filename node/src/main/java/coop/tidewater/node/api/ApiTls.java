@@ -3,15 +3,15 @@ package coop.tidewater.node.api;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.node.config.NodeConfig;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.util.List;
 
-/** TLS for clients. A renewed certificate is taken up by the next connection, without a restart. Only the I/O thread asks. */
+/** TLS for clients, by BoringSSL wherever its library loads. A renewed certificate is taken up by the next connection, without a restart. Only the I/O thread asks. */
 public final class ApiTls {
     private static final System.Logger LOG = System.getLogger(ApiTls.class.getName());
 
@@ -26,7 +26,7 @@ public final class ApiTls {
         this.context = load(files);
     }
 
-    SslHandler newHandler(ByteBufAllocator allocator) {
+    SslContext context() {
         List<Long> version = versionOf(files);
         if (!version.equals(loadedVersion)) {
             loadedVersion = version;
@@ -36,7 +36,7 @@ public final class ApiTls {
                 LOG.log(WARNING, e.getMessage() + "; the certificate from before stays in use");
             }
         }
-        return context.newHandler(allocator);
+        return context;
     }
 
     private static List<Long> versionOf(NodeConfig.Tls files) {
@@ -47,11 +47,17 @@ public final class ApiTls {
 
     private static SslContext load(NodeConfig.Tls files) throws IOException {
         try {
-            return SslContextBuilder.forServer(
+            SslContext loaded = SslContextBuilder.forServer(
                             files.certificate().toFile(), files.key().toFile())
-                    .sslProvider(SslProvider.JDK)
+                    .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                     .protocols("TLSv1.3", "TLSv1.2")
                     .build();
+            if (loaded.sessionContext() instanceof OpenSslSessionContext sessions) {
+                // Clients keep their own sessions, as tickets under a key that the library makes and rotates.
+                sessions.setSessionCacheEnabled(false);
+                sessions.setTicketKeys();
+            }
+            return loaded;
         } catch (IllegalArgumentException e) {
             throw new IOException("cannot use the TLS certificate and key: " + e.getMessage(), e);
         }

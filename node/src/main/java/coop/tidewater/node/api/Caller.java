@@ -1,6 +1,5 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
@@ -8,53 +7,111 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One client's connection: its requests go out to the pools, and their answers come back to its event loop. */
+/**
+ * One client's connection. Its bytes become requests only as fast as they are served and as it reads their answers, so
+ * what it has sent beyond that stays in its own socket. All that it holds here is counted by the {@link ConnectionLimiter}.
+ * Only the I/O thread uses it, except where a method says otherwise.
+ */
 final class Caller extends ChannelInboundHandlerAdapter {
+    /** What an idle connection takes, with its TLS session and a read's leftovers. Memory is counted in these steps. */
+    static final int CONNECTION_BYTES = 12 << 10;
+
+    /** What an open request takes beside its action. */
+    private static final int REQUEST_BYTES = 256;
+
+    /** A typical answer, with its proof. */
+    private static final int ANSWER_BYTES = 1 << 10;
+
+    /**
+     * Admission limits members' actions, so their receipts never wait for the uplink. Nor do the few reads that go with
+     * each receipt that counts toward a {@link Source.Rank}.
+     */
+    private static final int ANSWERS_PER_EARNING = 8;
+
+    private static final int REQUESTS_PER_TURN = 128;
+
     private static final System.Logger LOG = System.getLogger(Caller.class.getName());
+
+    /** What all connections share. */
+    record Services(
+            Host host,
+            ApiMetrics metrics,
+            ConnectionLimiter limiter,
+            ClientUplink uplink,
+            FairScheduler ioThread,
+            Consumer<List<Ticket>> quickReads,
+            Lane.Destination actions,
+            Lane.Destination reads,
+            Lane.Destination downloads) {}
 
     /** @param response null for an acknowledgement */
     private record Answered(Ticket ticket, @Nullable Response response) {}
 
+    private record Batch(Iterator<Request.Tagged> requests, int bytes, long arrivalNanos) {}
+
     private final Channel channel;
-    private final Host host;
-    private final ApiMetrics metrics;
+    private final Source source;
+    private final Services services;
+    private final ClientSocket socket;
     private final Lane actions;
-    private final Lane quickReads;
     private final Lane reads;
+    private final Lane downloads;
+    private final Queue<Batch> batches = new ArrayDeque<>(1);
     private final Queue<Answered> answered = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakePending = new AtomicBoolean();
+    private final AtomicInteger newReceipts = new AtomicInteger();
+    private final AtomicInteger newEarnings = new AtomicInteger();
 
     private @Nullable Responder responder;
-    private volatile int openCount;
+    private int window = Source.Rank.STRANGER.window;
+    private int openActions;
+    private int openReads;
+    private int openJobs;
+
+    /** In the decoders, which wait for the rest of a message. */
+    private long partialBytes;
+
+    private long requestBytes;
+    private long countedBytes;
+    private boolean hasTurn;
+    private boolean isWorking;
+    private boolean isHeld;
+    private boolean isLeaving;
+    private volatile boolean isClosed;
     private volatile boolean wantsAcknowledgements;
 
-    Caller(
-            Channel channel,
-            Lane.Destination actions,
-            Lane.Destination quickReads,
-            Lane.Destination reads,
-            Host host,
-            ApiMetrics metrics) {
-        this.host = host;
+    Caller(Channel channel, Source source, Services services) {
         this.channel = channel;
-        this.metrics = metrics;
-        this.actions = new Lane(channel, actions, this::proceed);
-        this.quickReads = new Lane(channel, quickReads, this::proceed);
-        this.reads = new Lane(channel, reads, this::proceed);
+        this.source = source;
+        this.services = services;
+        this.socket = new ClientSocket(source, services.uplink(), this::update);
+        this.actions = new Lane(source, services.actions(), this::writeAnswers);
+        this.reads = new Lane(source, services.reads(), this::writeAnswers);
+        this.downloads = new Lane(source, services.downloads(), this::writeAnswers);
+        channel.closeFuture().addListener(_ -> close());
     }
 
-    /** Whether it has few requests open. Any thread may ask. */
-    boolean isModest() {
-        return openCount <= Limits.MODEST_PER_CONNECTION;
+    Source source() {
+        return source;
     }
+
+    ClientSocket socket() {
+        return socket;
+    }
+
+    // Requests
 
     void wantAcknowledgements(boolean wants) {
         wantsAcknowledgements = wants;
@@ -64,30 +121,119 @@ final class Caller extends ChannelInboundHandlerAdapter {
         this.responder = responder;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the count.
-    void ask(List<Request.Tagged> requests) {
-        long nowNanos = System.nanoTime();
-        int count = openCount;
-        openCount += requests.size();
-        for (var tagged : requests) {
-            var ticket = new Ticket(this, tagged.tag(), tagged.request(), nowNanos);
-            if (++count > Limits.MAX_OPEN_PER_CONNECTION) {
-                ticket.answer(Code.TOO_MANY, "this connection has too many requests open");
-            } else {
-                laneFor(ticket.request()).add(ticket);
-            }
-        }
-        proceed();
+    /** The decoders have put a whole message together, and hold it no more. */
+    void gotMessage() {
+        partialBytes = 0;
+        services.limiter().used(this);
     }
 
-    private Lane laneFor(Request request) {
-        return switch (request) {
-            case Request.Submit _ -> actions;
-            case Request.Read read
-            when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace -> quickReads;
-            default -> reads;
-        };
+    /** @param bytes what the requests take until they are read */
+    void ask(Iterator<Request.Tagged> requests, int bytes) {
+        batches.add(new Batch(requests, bytes + REQUEST_BYTES, System.nanoTime()));
+        requestBytes += bytes + REQUEST_BYTES;
     }
+
+    /** Has work done that is no {@link Request}, and gives its result to the I/O thread. The work must not throw. */
+    <T> void run(FairScheduler scheduler, Supplier<T> work, Consumer<T> then) {
+        var result = new ArrayList<T>(1);
+        openJobs++;
+        scheduler.schedule(
+                source,
+                () -> {
+                    result.add(work.get());
+                    return 0;
+                },
+                () -> {
+                    openJobs--;
+                    result.forEach(then);
+                    update();
+                });
+    }
+
+    /** While it is held, nothing more is decoded. */
+    void hold(boolean holds) {
+        isHeld = holds;
+    }
+
+    /** Whether so much is unsent that more answers would only pile up. */
+    boolean isCongested() {
+        return socket.unsentBytes() > (long) window * ANSWER_BYTES;
+    }
+
+    private boolean canProceed() {
+        return (!batches.isEmpty() || (socket.unreadBytes() > 0 && !isLeaving))
+                && actions.size() + openReads < window
+                && !isCongested()
+                && !isHeld
+                && !isClosed;
+    }
+
+    private long takeTurn() {
+        isWorking = true;
+        window = source.rank().window;
+        var quickReads = new ArrayList<Ticket>();
+        try {
+            // One slice of bytes may hold any number of messages that are no requests.
+            boolean hasDecoded = false;
+            for (int count = 0; count < REQUESTS_PER_TURN && canProceed(); count++) {
+                if (!batches.isEmpty()) {
+                    openNext(quickReads);
+                } else if (hasDecoded) {
+                    break;
+                } else {
+                    hasDecoded = true;
+                    partialBytes += socket.nextBytes();
+                    socket.decodeNext();
+                }
+            }
+            services.quickReads().accept(quickReads);
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        hasTurn = false;
+        return 0;
+    }
+
+    private void openNext(List<Ticket> quickReads) {
+        Batch batch = batches.element();
+        if (batch.requests().hasNext()) {
+            Request.Tagged next = batch.requests().next();
+            var ticket = new Ticket(this, next.tag(), next.request(), batch.arrivalNanos());
+            count(ticket, 1);
+            switch (ticket.request()) {
+                case Request.Submit _ -> actions.add(ticket);
+                case Request.Blocks _, Request.StateHashAt _ -> downloads.add(ticket);
+                case Request.Read read
+                when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace ->
+                    quickReads.add(ticket);
+                default -> reads.add(ticket);
+            }
+        }
+        if (!batch.requests().hasNext() && batches.poll() != null) {
+            requestBytes -= batch.bytes();
+        }
+    }
+
+    private void count(Ticket ticket, int change) {
+        long bytes = REQUEST_BYTES;
+        if (ticket.request() instanceof Request.Submit submit) {
+            openActions += change;
+            bytes += submit.action().bytes().length;
+        } else {
+            openReads += change;
+        }
+        requestBytes += change * bytes;
+    }
+
+    /** Serves again a read that was held back. Any thread may call this. */
+    void readAgain(Ticket ticket) {
+        FairScheduler.post(channel.eventLoop(), () -> {
+            (ticket.request() instanceof Request.Read ? reads : downloads).add(ticket);
+            update();
+        });
+    }
+
+    // Answers
 
     /** Any thread may call this. */
     void answer(Ticket ticket, Response response) {
@@ -101,95 +247,147 @@ final class Caller extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** An action that it brought has been ordered. Any thread may call this, before it gives the receipt. */
+    void broughtAction(boolean earnsRank) {
+        newReceipts.incrementAndGet();
+        if (earnsRank) {
+            newEarnings.incrementAndGet();
+        }
+    }
+
     private void post(Answered news) {
+        if (isClosed) {
+            return;
+        }
         answered.add(news);
-        if (!wakePending.get() && !wakePending.getAndSet(true)) {
-            onEventLoop(channel, () -> {
-                wakePending.set(false);
-                proceed();
-            });
+        boolean isInTurn = channel.eventLoop().inEventLoop() && isWorking;
+        if (!isInTurn && !wakePending.get() && !wakePending.getAndSet(true)) {
+            FairScheduler.post(channel.eventLoop(), this::wake);
         }
     }
 
-    /** Serves again a read that was held back. Any thread may call this. */
-    void readAgain(Ticket ticket) {
-        onEventLoop(channel, () -> {
-            if (channel.isActive()) {
-                reads.add(ticket);
-                reads.takeTurn();
-            }
-        });
-    }
-
-    private void proceed() {
-        if (!channel.isActive()) {
-            answered.clear();
-            return;
+    /** Answers cannot wait for a turn, since only as bytes are they counted. Their time is charged all the same. */
+    private void wake() {
+        wakePending.set(false);
+        if (!answered.isEmpty()) {
+            long startNanos = System.nanoTime();
+            writeAnswers();
+            services.ioThread().charge(source, System.nanoTime() - startNanos);
         }
-        writeAnswers();
-        actions.takeTurn();
-        quickReads.takeTurn();
-        reads.takeTurn();
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the count.
     private void writeAnswers() {
-        if (responder == null || answered.isEmpty()) {
-            return;
+        isWorking = true;
+        try {
+            if (responder != null && !answered.isEmpty() && !isClosed) {
+                writeAnswers(responder);
+            }
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        isWorking = false;
+        update();
+    }
+
+    private void writeAnswers(Responder to) {
+        int earnings = newEarnings.getAndSet(0);
+        socket.prepay((long) ANSWER_BYTES * (newReceipts.getAndSet(0) + ANSWERS_PER_EARNING * earnings));
+        if (earnings > 0) {
+            source.earned(earnings);
         }
         long nowNanos = System.nanoTime();
-        for (Answered next; channel.isWritable() && (next = answered.poll()) != null; ) {
+        for (Answered next; (next = answered.poll()) != null; ) {
+            Ticket ticket = next.ticket();
             if (next.response() == null) {
-                responder.acknowledge(next.ticket());
-                continue;
-            }
-            openCount--;
-            metrics.answered(next.ticket(), next.response(), nowNanos);
-            Optional<Response> released = host.release(next.response());
-            if (released.isPresent()) {
-                responder.write(next.ticket(), released.get());
+                to.acknowledge(ticket);
+            } else {
+                count(ticket, -1);
+                services.metrics().answered(ticket, next.response(), nowNanos);
+                services.host().release(next.response()).ifPresent(released -> to.write(ticket, released));
             }
         }
-        responder.flush();
+        to.flush();
+    }
+
+    // What it holds
+
+    /** Follows every change: starts what can now go on, stops what cannot, and has its memory counted. */
+    private void update() {
+        if (isWorking || isClosed) {
+            return;
+        }
+        if (!isCongested()) {
+            actions.askForTurn();
+            reads.askForTurn();
+            downloads.askForTurn();
+        }
+        if (!hasTurn && canProceed()) {
+            hasTurn = true;
+            services.ioThread().schedule(source, this::takeTurn, this::writeAnswers);
+        }
+        channel.config().setAutoRead(socket.unreadBytes() < (long) window * REQUEST_BYTES);
+
+        long heldBytes = socket.unreadBytes() + partialBytes + requestBytes + socket.unsentBytes();
+        long bytes = (heldBytes / CONNECTION_BYTES + 1) * CONNECTION_BYTES;
+        if (bytes != countedBytes) {
+            countedBytes = bytes;
+            services.limiter().holds(this, bytes);
+        }
+        if (isLeaving && !isOwedAnswers()) {
+            close();
+        }
+    }
+
+    private boolean isOwedAnswers() {
+        return (openActions + openReads + openJobs > 0 || !batches.isEmpty() || socket.unsentBytes() > 0)
+                && !isCongested();
+    }
+
+    boolean awaitsReceipt() {
+        return openActions > 0;
+    }
+
+    /** Takes no more messages, and closes once it has its answers, or does not read them. */
+    void leave() {
+        isLeaving = true;
+        update();
+    }
+
+    /** Any thread may ask. */
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void close() {
+        if (!isClosed) {
+            isClosed = true;
+            services.limiter().closed(this);
+            source.cancelJobs();
+            List.of(actions, reads, downloads).forEach(Lane::clear);
+            batches.clear();
+            answered.clear();
+            responder = null;
+            socket.abort();
+        }
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        channel.config().setAutoRead(channel.isWritable());
-        if (channel.isWritable()) {
-            // Later, since this event can fire from inside the responder's own flush.
-            onEventLoop(channel, this::proceed);
-        }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        actions.clear();
-        quickReads.clear();
-        reads.clear();
-        answered.clear();
-        context.fireChannelInactive();
+    public void channelActive(ChannelHandlerContext context) {
+        services.limiter().opened(this);
+        update();
     }
 
     /** Idle means that nothing was written: a client cannot keep its place by sending a byte now and then. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
-            channel.close();
+            close();
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.log(System.Logger.Level.DEBUG, "dropping the client at " + channel.remoteAddress(), cause);
-        channel.close();
-    }
-
-    static void onEventLoop(Channel channel, Runnable task) {
-        try {
-            channel.eventLoop().execute(task);
-        } catch (RejectedExecutionException e) {
-            // The server has stopped, and the connection with it.
-        }
+        LOG.log(System.Logger.Level.DEBUG, () -> "dropping the client at " + channel.remoteAddress(), cause);
+        close();
     }
 }

@@ -1,35 +1,90 @@
 package coop.tidewater.node.api;
 
-import io.netty.channel.Channel;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
 
-/** Counts clients' connections, so that one address cannot take them all. Only the I/O thread changes it. */
+/**
+ * Keeps clients within the {@link ApiBudget}'s memory and connections. When either runs out, room is taken from whoever
+ * holds most along its {@link Source}'s path, so a newcomer is never turned away on a hoarder's account. Only the I/O thread
+ * changes it.
+ */
 final class ConnectionLimiter {
-    private final Map<InetAddress, Integer> countByAddress = new HashMap<>();
-    private final AtomicInteger count = new AtomicInteger();
+    /** This part of the connections is kept for those that have had to make room, but are still owed an answer. */
+    private static final int PARTS_PER_LEAVING = 8;
 
-    /** If it does, the connection is counted until it closes. */
-    boolean admits(Channel channel) {
-        InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        int fromThere = countByAddress.getOrDefault(address, 0);
-        if (!Limits.hasRoom(count.get(), Limits.MAX_CONNECTIONS, fromThere < Limits.MODEST_PER_ADDRESS)) {
-            return false;
-        }
-        count.incrementAndGet();
-        countByAddress.put(address, fromThere + 1);
-        channel.closeFuture().addListener(_ -> {
-            count.decrementAndGet();
-            countByAddress.computeIfPresent(address, (_, open) -> open == 1 ? null : open - 1);
-        });
-        return true;
+    private final long maxBytes;
+    private final int maxLeaving;
+    private final int maxStaying;
+    private final ApiMetrics metrics;
+    private final Map<InetAddress, Source.Home> homes = new HashMap<>();
+    private final Holdings<Caller> memory = new Holdings<>();
+    private final Holdings<Caller> staying = new Holdings<>();
+    private final Set<Caller> leaving = new LinkedHashSet<>();
+
+    ConnectionLimiter(ApiBudget budget, ApiMetrics metrics) {
+        this.maxBytes = budget.memoryBytes();
+        this.maxLeaving = budget.connections() / PARTS_PER_LEAVING;
+        this.maxStaying = budget.connections() - maxLeaving;
+        this.metrics = metrics;
     }
 
-    /** Any thread may ask. */
-    int size() {
-        return count.get();
+    Source sourceAt(InetAddress address) {
+        Source.Home home = homes.computeIfAbsent(address, Source.Home::new);
+        home.connections++;
+        return new Source(home);
+    }
+
+    void opened(Caller newcomer) {
+        used(newcomer);
+        if (staying.total() > maxStaying) {
+            Caller oldest = staying.largest();
+            staying.remove(oldest);
+            leaving.add(oldest);
+            metrics.tookRoom("connections");
+            oldest.leave();
+        }
+        if (leaving.size() > maxLeaving) {
+            // A read can be asked again at no cost. Whoever waits for a receipt is never cut off for a newcomer.
+            leaving.stream()
+                    .filter(caller -> !caller.awaitsReceipt())
+                    .findFirst()
+                    .orElse(newcomer)
+                    .close();
+        }
+    }
+
+    /** Of equals, the connection that has been idle longest is the first to go. */
+    void used(Caller caller) {
+        if (!leaving.contains(caller)) {
+            staying.set(caller, caller.source().path(), 1);
+            report();
+        }
+    }
+
+    void holds(Caller caller, long bytes) {
+        memory.set(caller, caller.source().path(), bytes);
+        while (memory.total() > maxBytes) {
+            metrics.tookRoom("memory");
+            memory.largest().close();
+        }
+        report();
+    }
+
+    void closed(Caller caller) {
+        memory.remove(caller);
+        staying.remove(caller);
+        leaving.remove(caller);
+        Source.Home home = caller.source().home;
+        if (--home.connections == 0) {
+            homes.remove(home.address);
+        }
+        report();
+    }
+
+    private void report() {
+        metrics.holding(staying.total() + leaving.size(), memory.total());
     }
 }

@@ -2,68 +2,98 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.api.NodeStatus;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Problem.Code;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * What onlookers ask for: statements, the feed and the graph. Nothing is prepared for them, and no action or block
- * passes through here, so they cost nothing while there are none. While there are, an {@link Usher} rations them.
+ * passes through here, so they cost nothing while there are none. While there are, they take turns on one
+ * thread, which rests as long as it works.
  */
-final class ExplorerApi implements AutoCloseable {
-    private final Usher statements = new Usher(Limits.STATEMENTS);
-    private final Usher liveViews = new Usher(Limits.LIVE_VIEWS);
-    private final Semaphore feeds = new Semaphore(Limits.MAX_FEEDS);
+final class ExplorerApi {
+    /** Followers who keep up all ask for the same few blocks. */
+    private static final int OPEN_BLOCKS = 4;
+
     private final Ledger ledger;
     private final Host host;
+    private final FairScheduler scheduler;
     private final GraphPicture picture;
+    private final List<Feed> restingFeeds = new ArrayList<>();
+    private final Deque<OpenBlock> openBlocks = new ArrayDeque<>();
 
-    ExplorerApi(Ledger ledger, Host host, ApiMetrics metrics) {
+    ExplorerApi(Ledger ledger, Host host, FairScheduler scheduler, ApiMetrics metrics) {
         this.ledger = ledger;
         this.host = host;
+        this.scheduler = scheduler;
         this.picture = new GraphPicture(host, metrics);
     }
 
-    void statement(Channel channel, long account, Target target, Consumer<FullHttpResponse> reply) {
-        long after = target.parameter("after", 0);
-        long through = target.parameter("through", ledger.certified().header().position());
-        answer(statements, channel, reply, () -> new Statement(ledger, account).page(after, through));
+    FairScheduler scheduler() {
+        return scheduler;
     }
 
-    void graph(Channel channel, Target target, Consumer<FullHttpResponse> reply) {
+    void statement(Caller caller, long account, Target target, Consumer<FullHttpResponse> reply) {
+        long after = target.parameter("after", 0);
+        long through = target.parameter("through", newestPosition());
+        caller.run(scheduler, () -> attempt(() -> new Statement(ledger, account).page(after, through)), reply);
+    }
+
+    void graph(Caller caller, Target target, Consumer<FullHttpResponse> reply) {
         long firstSeat = target.parameter("first_seat", 0);
-        answer(liveViews, channel, reply, () -> Http.json(picture.from(firstSeat)));
+        caller.run(scheduler, () -> attempt(() -> Http.json(picture.from(firstSeat))), reply);
     }
 
     /** The connection is the feed's from now on, unless it is refused. */
-    void feed(Channel channel, long after, OptionalLong account, Consumer<FullHttpResponse> refuse) {
+    void feed(Channel channel, Caller caller, long after, OptionalLong account, Consumer<FullHttpResponse> refuse) {
         NodeStatus status = host.status();
-        if (!status.isServing()) {
-            refuse.accept(Http.problem(Reads.notReady(status)));
-        } else if (!feeds.tryAcquire()) {
-            refuse.accept(Http.problem(new Problem(Code.OVERLOADED, "it serves as many feeds as it may")));
+        if (status.isServing()) {
+            follow(new Feed(channel, caller, this, after, account));
         } else {
-            channel.closeFuture().addListener(_ -> feeds.release());
-            new Feed(channel, ledger, host, liveViews, after, account).proceed();
+            refuse.accept(Http.problem(Reads.notReady(status)));
         }
     }
 
-    private void answer(
-            Usher usher, Channel channel, Consumer<FullHttpResponse> reply, Supplier<FullHttpResponse> work) {
-        boolean isQueued = usher.offer(channel, () -> {
-            FullHttpResponse response = attempt(work);
-            int bytes = response.content().readableBytes();
-            Caller.onEventLoop(channel, () -> reply.accept(response));
-            return bytes;
-        });
-        if (!isQueued) {
-            reply.accept(Http.problem(new Problem(Code.OVERLOADED, "too many onlookers are waiting")));
+    void follow(Feed feed) {
+        if (!host.status().isServing()) {
+            feed.close();
+        } else if (!feed.proceed(newestPosition())) {
+            restingFeeds.add(feed);
         }
+    }
+
+    /** On the I/O thread, a few times a second. */
+    void review() {
+        List<Feed> feeds = List.copyOf(restingFeeds);
+        restingFeeds.clear();
+        feeds.forEach(this::follow);
+    }
+
+    /** On the scheduler's thread. */
+    Optional<OpenBlock> blockAt(long position) {
+        for (OpenBlock block : openBlocks) {
+            if (block.header().firstPosition() <= position
+                    && position <= block.header().position()) {
+                return Optional.of(block);
+            }
+        }
+        Optional<OpenBlock> block = ledger.blockAt(position).map(OpenBlock::new);
+        block.ifPresent(openBlocks::addFirst);
+        if (openBlocks.size() > OPEN_BLOCKS) {
+            openBlocks.removeLast();
+        }
+        return block;
+    }
+
+    private long newestPosition() {
+        return ledger.certified().header().position();
     }
 
     private FullHttpResponse attempt(Supplier<FullHttpResponse> work) {
@@ -73,11 +103,5 @@ final class ExplorerApi implements AutoCloseable {
         } catch (RuntimeException e) {
             return Http.problem(Reads.failed(e));
         }
-    }
-
-    @Override
-    public void close() {
-        statements.close();
-        liveViews.close();
     }
 }

@@ -1,75 +1,75 @@
 package coop.tidewater.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.api.Problem;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import java.util.Optional;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One follower's server-sent events. It pulls from the ledger at the follower's own pace, so a slow one holds nothing
- * up and piles nothing up. The event loop and the usher take turns with it, and never touch it at the same time.
+ * up and piles nothing up. The I/O thread and the explorer's take turns with it, and never touch it at the same time.
  */
 final class Feed {
-    private static final int POLL_MILLIS = 100;
-    private static final int POLLS_PER_HEARTBEAT = 100;
+    private static final int HEARTBEAT_MILLIS = 10_000;
 
     private final Channel channel;
-    private final Ledger ledger;
-    private final Host host;
-    private final Usher usher;
+    private final Caller caller;
+    private final ExplorerApi gallery;
     private final OptionalLong account;
-    private long position;
-    private @Nullable OpenBlock block;
-    private boolean hasBegun;
-    private int quietPolls;
 
-    Feed(Channel channel, Ledger ledger, Host host, Usher usher, long after, OptionalLong account) {
+    private long position;
+    private boolean hasBegun;
+    private long sentMillis;
+
+    Feed(Channel channel, Caller caller, ExplorerApi gallery, long after, OptionalLong account) {
         this.channel = channel;
-        this.ledger = ledger;
-        this.host = host;
-        this.usher = usher;
+        this.caller = caller;
+        this.gallery = gallery;
         this.position = after;
         this.account = account;
     }
 
-    void proceed() {
-        if (!channel.isActive() || !host.status().isServing()) {
-            channel.close();
-            return;
+    /** False if it has nothing to do for now, and is to be asked again. */
+    boolean proceed(long newestPosition) {
+        if (caller.isClosed()) {
+            return true;
         }
-        boolean hasNews = ledger.certified().header().position() > position;
-        if (hasNews && channel.isWritable() && usher.offer(channel, this::takeTurn)) {
-            return;
+        if (caller.isCongested()) {
+            return false;
         }
-        if (!hasNews && quietPolls++ % POLLS_PER_HEARTBEAT == 0) {
+        if (newestPosition > position) {
+            caller.run(gallery.scheduler(), this::takeTurn, Runnable::run);
+            return true;
+        }
+        if (!hasBegun || Source.nowMillis() - sentMillis > HEARTBEAT_MILLIS) {
             send(": alive\n\n".getBytes(UTF_8));
         }
-        var _ = channel.eventLoop().schedule(this::proceed, POLL_MILLIS, MILLISECONDS);
+        return false;
     }
 
-    private int takeTurn() {
+    void close() {
+        caller.close();
+    }
+
+    /** Returns what the I/O thread is to do. */
+    private Runnable takeTurn() {
         try {
-            if (block == null || block.header().position() <= position) {
-                block = ledger.blockAt(position + 1).map(OpenBlock::new).orElse(null);
+            Optional<OpenBlock> block = gallery.blockAt(position + 1);
+            if (block.isEmpty()) {
+                return () -> fail(OpenBlock.notKept(position + 1));
             }
-            if (block == null) {
-                return fail(OpenBlock.notKept(position + 1));
-            }
-            byte[] events = nextEvents(block).getBytes(UTF_8);
-            Caller.onEventLoop(channel, () -> {
+            byte[] events = nextEvents(block.get()).getBytes(UTF_8);
+            return () -> {
                 send(events);
-                proceed();
-            });
-            return events.length;
+                gallery.follow(this);
+            };
         } catch (RuntimeException e) {
-            return fail(Reads.failed(e));
+            return () -> fail(Reads.failed(e));
         }
     }
 
@@ -90,13 +90,13 @@ final class Feed {
             channel.write(Http.chunked(Http.EVENT_STREAM));
             hasBegun = true;
         }
+        sentMillis = Source.nowMillis();
         channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(events)));
     }
 
     /** A feed never skips. Once it has begun it can only hang up, and the follower hears why on reconnecting. */
-    private int fail(Problem problem) {
+    private void fail(Problem problem) {
         channel.writeAndFlush(hasBegun ? Unpooled.EMPTY_BUFFER : Http.problem(problem))
                 .addListener(ChannelFutureListener.CLOSE);
-        return 0;
     }
 }

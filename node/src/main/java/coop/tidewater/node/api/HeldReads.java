@@ -3,7 +3,8 @@ package coop.tidewater.node.api;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 
@@ -14,7 +15,7 @@ import java.util.concurrent.Executor;
 final class HeldReads {
     private final Ledger ledger;
     private final Executor deskThread;
-    private final Queue<Ticket> held = new ArrayDeque<>();
+    private final Queue<Ticket> held = new PriorityQueue<>(Comparator.comparingLong(HeldReads::positionNeeded));
 
     HeldReads(Ledger ledger, Executor deskThread) {
         this.ledger = ledger;
@@ -32,32 +33,30 @@ final class HeldReads {
     /** Any thread may call this. */
     void hold(Ticket ticket) {
         deskThread.execute(() -> {
-            if (Limits.hasRoom(
-                    held.size(), Limits.MAX_HELD_READS, ticket.caller().isModest())) {
-                review(ticket, position(), System.nanoTime());
-            } else {
-                refuse(ticket, position());
-            }
+            held.add(ticket);
+            release();
         });
     }
 
-    /** On the desk's thread. */
-    void review() {
-        long position = position();
-        long nowNanos = System.nanoTime();
-        for (int count = held.size(); count > 0; count--) {
-            review(held.remove(), position, nowNanos);
+    /** On the desk's thread, after every block. */
+    void release() {
+        while (!held.isEmpty() && positionNeeded(held.element()) <= position()) {
+            Ticket ticket = held.remove();
+            ticket.caller().readAgain(ticket);
         }
     }
 
-    private void review(Ticket ticket, long position, long nowNanos) {
-        if (positionNeeded(ticket) <= position) {
-            ticket.caller().readAgain(ticket);
-        } else if (nowNanos - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos()) {
-            refuse(ticket, position);
-        } else {
-            held.add(ticket);
-        }
+    /** On the desk's thread, a few times a second. */
+    void review() {
+        release();
+        long nowNanos = System.nanoTime();
+        held.removeIf(ticket -> {
+            boolean isOver = nowNanos - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
+            if (isOver) {
+                refuse(ticket, position());
+            }
+            return isOver || ticket.caller().isClosed();
+        });
     }
 
     private long position() {

@@ -11,10 +11,11 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import coop.tidewater.replica.mempool.IncomingAction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -110,13 +111,15 @@ final class PendingActions {
     /** A client that repeats itself to the same node all through a long wait would otherwise hold ever more memory. */
     private void join(Pending entry, Arrival arrival, long nowNanos) {
         Ticket ticket = arrival.ticket();
+        entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
         boolean waitsAlready = arrival.incoming().isRepeat()
                 && nowNanos - entry.takenNanos > REVIEW_AFTER.toNanos()
                 && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
         if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
             ticket.answer(ON_ITS_WAY);
         } else {
-            entry.waiters.add(ticket);
+            // A copy's bytes are not kept: once its client has gone, nobody would count them.
+            entry.waiters.add(ticket.withBytesOf(entry.action));
             ticket.acknowledge();
         }
     }
@@ -131,9 +134,13 @@ final class PendingActions {
     /** On the desk's thread, for every block in turn. */
     void hand(Receipts receipts) {
         receiptedHeight = receipts.block().header().height();
+        var signers = new HashSet<Long>();
         for (int index = 0; index < receipts.size() && !pending.isEmpty(); index++) {
             Pending entry = pending.get(receipts.actionId(index));
             if (entry != null) {
+                if (!entry.waiters.isEmpty()) {
+                    entry.waiters.getFirst().caller().broughtAction(signers.add(entry.action.signer()));
+                }
                 settle(entry, new Response.Receipted(receipts.receipt(index)));
             }
         }
@@ -151,6 +158,7 @@ final class PendingActions {
             } else if (nowNanos - entry.reviewNanos > 0) {
                 // Ever more seldom, so that a long backlog costs little to keep.
                 entry.reviewNanos = nowNanos + (nowNanos - entry.takenNanos);
+                entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
                 if (ledger.standing(entry.action) != Standing.OPEN) {
                     settle(entry);
                     conclude.accept(entry.action, entry.waiters);

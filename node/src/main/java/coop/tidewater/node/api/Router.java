@@ -17,24 +17,25 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
 
 /** Serves one connection's HTTP requests, one at a time, until it becomes a {@link WebSocket}. */
 final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
+    /** Requests that were read from JSON take about this many times the bytes of their text. */
+    private static final int JSON_GROWTH = 4;
+
     private final Caller caller;
     private final Ledger ledger;
     private final Pages pages;
     private final ExplorerApi gallery;
-    private final Executor readers;
+    private final FairScheduler readers;
     private boolean busy;
 
-    Router(Caller caller, Ledger ledger, Pages pages, ExplorerApi gallery, Executor readers) {
+    Router(Caller caller, Ledger ledger, Pages pages, ExplorerApi gallery, FairScheduler readers) {
         this.caller = caller;
         this.ledger = ledger;
         this.pages = pages;
@@ -46,10 +47,11 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         Channel channel = context.channel();
         if (busy) {
-            channel.close(); // Pipelined answers would have to wait for the slowest; batches need not.
+            caller.close(); // Pipelined answers would have to wait for the slowest; batches need not.
             return;
         }
         busy = true;
+        caller.gotMessage();
         if (request.decoderResult().isFailure()) {
             channel.writeAndFlush(Http.problem(new Problem(Code.MALFORMED, "that is not HTTP/1.1")))
                     .addListener(ChannelFutureListener.CLOSE);
@@ -75,7 +77,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
             case "POST /v1/batch" -> askBatch(channel, target, binary, body);
             case "GET /v1/stream" -> WebSocket.open(channel, request, caller, frameWriter(target));
             case "GET /v1/feed" -> follow(channel, request, target);
-            case "GET /v1/graph" -> gallery.graph(channel, target, response -> finish(channel, response));
+            case "GET /v1/graph" -> gallery.graph(caller, target, response -> finish(channel, response));
             default -> {
                 switch (method) {
                     case "GET" -> get(channel, target);
@@ -89,7 +91,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     private void get(Channel channel, Target target) {
         OptionalLong account = target.statementAccount();
         if (account.isPresent()) {
-            gallery.statement(channel, account.getAsLong(), target, response -> finish(channel, response));
+            gallery.statement(caller, account.getAsLong(), target, response -> finish(channel, response));
         } else {
             target.read().ifPresentOrElse(read -> askOne(channel, read), () -> page(channel, target));
         }
@@ -101,7 +103,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         long after = lastEventId != null
                 ? Target.number(lastEventId)
                 : target.parameter("after", ledger.certified().header().position());
-        gallery.feed(channel, after, target.accountParameter(), response -> finish(channel, response));
+        gallery.feed(channel, caller, after, target.accountParameter(), response -> finish(channel, response));
     }
 
     private void askOne(Channel channel, Request request) {
@@ -119,7 +121,8 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
             @Override
             public void flush() {}
         });
-        caller.ask(List.of(new Request.Tagged(0, request)));
+        int bytes = request instanceof Request.Submit submit ? submit.action().bytes().length : 0;
+        caller.ask(List.of(new Request.Tagged(0, request)).iterator(), bytes);
     }
 
     private void askBatch(Channel channel, Target target, boolean binary, byte[] body) {
@@ -133,14 +136,13 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
                 DefaultHttpContent::new,
                 requests.size(),
                 () -> finish(channel, LastHttpContent.EMPTY_LAST_CONTENT)));
-        caller.ask(requests);
+        caller.ask(
+                binary ? Request.Tagged.decodeEach(body) : requests.iterator(),
+                binary ? body.length : JSON_GROWTH * body.length);
     }
 
     private void page(Channel channel, Target target) {
-        readers.execute(() -> {
-            FullHttpResponse page = pages.get(target);
-            Caller.onEventLoop(channel, () -> finish(channel, page));
-        });
+        caller.run(readers, () -> pages.get(target), page -> finish(channel, page));
     }
 
     private FrameWriter frameWriter(Target target) {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
@@ -9,6 +10,11 @@ record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
     /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
     void acknowledge() {
         caller.acknowledge(this);
+    }
+
+    /** For the ticket of a submitted action. */
+    Ticket withBytesOf(Action same) {
+        return new Ticket(caller, tag, new Request.Submit(same.toItem()), arrivalNanos);
     }
 
     void answer(Response response) {

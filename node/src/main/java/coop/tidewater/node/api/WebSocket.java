@@ -8,12 +8,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -39,6 +41,8 @@ final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
         } catch (WebSocketHandshakeException e) {
             throw new MalformedException("this path takes only WebSockets");
         }
+        // The usual way would keep a buffer as large as the largest message for as long as one byte is left in it.
+        channel.pipeline().get(WebSocket13FrameDecoder.class).setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
         channel.pipeline().remove(HttpServerKeepAliveHandler.class);
         channel.pipeline().replace(Router.class, "messages", new WebSocketFrameAggregator(Request.MAX_MESSAGE_BYTES));
         channel.pipeline().addAfter("messages", "stream", new WebSocket(caller));
@@ -49,7 +53,7 @@ final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
         switch (frame) {
-            case BinaryWebSocketFrame _ -> ask(context, ByteBufUtil.getBytes(frame.content()));
+            case BinaryWebSocketFrame _ -> ask(ByteBufUtil.getBytes(frame.content()));
             case PingWebSocketFrame _ -> {
                 context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
             }
@@ -59,11 +63,18 @@ final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
         }
     }
 
-    private void ask(ChannelHandlerContext context, byte[] message) {
-        try {
-            caller.ask(Request.Tagged.decodeAll(message));
-        } catch (MalformedException e) {
-            close(context, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, String.valueOf(e.getMessage()));
+    private void ask(byte[] message) {
+        caller.gotMessage();
+        caller.ask(Request.Tagged.decodeEach(message), message.length);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof MalformedException) {
+            caller.hold(true);
+            close(context, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, String.valueOf(cause.getMessage()));
+        } else {
+            context.fireExceptionCaught(cause);
         }
     }
 

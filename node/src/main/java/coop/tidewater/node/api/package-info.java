@@ -2,11 +2,12 @@
  * What clients see of a node. Start at {@link ApiServer}.
  *
  * <pre>
- * The edge      ApiServer, Host, Limits, ApiMetrics
- * Connections   ConnectionLimiter, ApiTls, Router, WebSocket, Caller, Lane, Ticket
+ * The edge      ApiServer, Host, ApiBudget, Limits, ApiMetrics
+ * Fair shares   Source, FairScheduler, ClientUplink, ConnectionLimiter, Holdings
+ * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions        ActionValidator, Desk
  * Reads         Reads, HeldReads, Pages
- * Onlookers     ExplorerApi, Usher, Statement, Feed, GraphPicture, OpenBlock
+ * Onlookers     ExplorerApi,  Statement, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */

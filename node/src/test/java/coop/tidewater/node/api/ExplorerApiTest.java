@@ -88,10 +88,6 @@ class ExplorerApiTest extends OverHttp {
     void whatCannotBeServedIsRefused() {
         assertThat(json(get("/v1/accounts/0/statement?through=1")).get("type").asString())
                 .endsWith("behind");
-        LongStream.range(0, Limits.MAX_FEEDS)
-                .forEach(_ -> assertThat(get("/v1/feed").statusCode()).isEqualTo(200));
-        assertThat(json(get("/v1/feed")).get("type").asString()).endsWith("overloaded");
-
         node.phase = NodeStatus.Phase.CATCHING_UP;
         for (String path : List.of("/v1/feed", "/v1/graph", "/v1/accounts/0/statement")) {
             assertThat(json(get(path)).get("type").asString()).endsWith("not-ready");

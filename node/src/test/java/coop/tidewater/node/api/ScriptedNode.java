@@ -12,6 +12,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
@@ -34,10 +35,10 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.GraphSnapshot;
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import coop.tidewater.replica.mempool.AdmissionPolicy;
-import coop.tidewater.replica.mempool.IncomingAction;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -48,9 +49,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -64,6 +67,10 @@ final class ScriptedNode implements Host, AutoCloseable {
     static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
     static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+    static final long MEMORY_BYTES = 32 << 20;
+    static final int CONNECTIONS = 512;
+    static final long UPLINK_BYTES_PER_SECOND = 25_000_000;
+
     final Ledger ledger;
     final Hash network;
     final ApiServer api;
@@ -72,18 +79,24 @@ final class ScriptedNode implements Host, AutoCloseable {
     volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
     volatile boolean full;
+    volatile Executor signatures;
     long timeMillis = 1000;
 
     private final int members;
-    private final ExecutorService signatures = Executors.newFixedThreadPool(4, new DefaultThreadFactory("signatures"));
+    private final ExecutorService pool = Executors.newFixedThreadPool(4, new DefaultThreadFactory("signatures"));
     private final Map<Long, Long> nextNumbers = new HashMap<>();
 
     ScriptedNode() throws IOException {
         this(8);
     }
 
-    /** All members have the same key, which the ledger allows. */
     ScriptedNode(int members) throws IOException {
+        this(members, Optional.empty(), new ApiBudget(MEMORY_BYTES, CONNECTIONS, UPLINK_BYTES_PER_SECOND, () -> 0));
+    }
+
+    /** All members have the same key, which the ledger allows. */
+    ScriptedNode(int members, Optional<NodeConfig.Tls> tls, ApiBudget budget) throws IOException {
+        this.signatures = pool;
         this.members = members;
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, timeMillis)) {
@@ -96,7 +109,8 @@ final class ScriptedNode implements Host, AutoCloseable {
             ledger = Ledger.open(founding.finish("test", roster, Genesis.Discipline.STANDARD), store);
         }
         network = ledger.genesis().hash();
-        api = ApiServer.start(ANY_PORT, ledger, this, signatures, new PrometheusRegistry());
+        api = ApiServer.start(
+                ANY_PORT, tls, budget, ledger, this, task -> signatures.execute(task), new PrometheusRegistry());
     }
 
     static NodeKeys keysOf(int id) {
@@ -213,7 +227,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     @Override
     public void close() {
         api.close();
-        signatures.close();
+        pool.close();
         ledger.close();
     }
 }

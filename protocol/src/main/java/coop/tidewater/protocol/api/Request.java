@@ -8,6 +8,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** What a client can ask of a node. Each request gets exactly one {@link Response}, in no particular order. */
@@ -37,10 +38,24 @@ public sealed interface Request {
     record Tagged(long tag, Request request) {
         public static List<Tagged> decodeAll(byte[] message) {
             var requests = new ArrayList<Tagged>();
-            for (var in = new Decoder(message); in.remaining() > 0; ) {
-                requests.add(new Tagged(in.varint(), Request.decode(in)));
-            }
+            decodeEach(message).forEachRemaining(requests::add);
             return requests;
+        }
+
+        /** Reads a request only when it is asked for, since a message of small ones takes many times its size. */
+        public static Iterator<Tagged> decodeEach(byte[] message) {
+            var in = new Decoder(message);
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return in.remaining() > 0;
+                }
+
+                @Override
+                public Tagged next() {
+                    return new Tagged(in.varint(), Request.decode(in));
+                }
+            };
         }
 
         public void encode(Encoder out) {

@@ -1,8 +1,12 @@
 package coop.tidewater.replica.mempool;
 
+import coop.tidewater.replica.host.AdmissionPolicy;
+import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
+import coop.tidewater.replica.host.FairQueue;
+import coop.tidewater.replica.host.FairShare;
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.host.TokenBucket;
-import coop.tidewater.replica.mempool.AdmissionPolicy.Pressure;
 import coop.tidewater.replica.peers.Rate;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.mempool;
 
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.IncomingAction;
 
 /** A client's item, from when the {@link Mempool} takes it until it is settled. */
 final class Outgoing {

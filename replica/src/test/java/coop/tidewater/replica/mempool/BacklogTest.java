@@ -3,6 +3,7 @@ package coop.tidewater.replica.mempool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import java.util.ArrayList;
 import java.util.List;

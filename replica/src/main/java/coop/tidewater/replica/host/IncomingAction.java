@@ -1,4 +1,4 @@
-package coop.tidewater.replica.mempool;
+package coop.tidewater.replica.host;
 
 import coop.tidewater.protocol.event.Item;
 
@@ -7,16 +7,16 @@ import coop.tidewater.protocol.event.Item;
  *
  * @param payments how many it makes in bulk
  * @param coopWeight the co-op's part of the network's capacity, against that of the others
- * @param isRepeat the client says that other nodes may have it too, so it goes to a {@link Rendezvous}
+ * @param isRepeat the client says that other nodes may have it too, so it goes to a {@code Rendezvous}
  */
 public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat) {
     /** What an action takes beside its own bytes: in memory while it waits, and as the work of checking and applying it. */
-    static final int OVERHEAD_BYTES = 512;
+    public static final long OVERHEAD_BYTES = 512;
 
     /** A payment in a batch is applied like any other, but is not checked or carried by itself. */
-    private static final int PAYMENT_COST = OVERHEAD_BYTES / 2;
+    private static final long PAYMENT_COST = OVERHEAD_BYTES / 2;
 
-    long cost() {
-        return item.bytes().length + OVERHEAD_BYTES + (long) payments * PAYMENT_COST;
+    public long cost() {
+        return item.bytes().length + OVERHEAD_BYTES + payments * PAYMENT_COST;
     }
 }

@@ -1,4 +1,4 @@
-package coop.tidewater.replica.mempool;
+package coop.tidewater.replica.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

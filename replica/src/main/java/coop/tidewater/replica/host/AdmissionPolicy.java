@@ -1,6 +1,5 @@
-package coop.tidewater.replica.mempool;
+package coop.tidewater.replica.host;
 
-import coop.tidewater.replica.host.Submission;
 import java.util.Map;
 
 /**

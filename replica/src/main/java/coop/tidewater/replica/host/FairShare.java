@@ -1,4 +1,4 @@
-package coop.tidewater.replica.mempool;
+package coop.tidewater.replica.host;
 
 /**
  * One step on the way to a claimant of some resource, such as a co-op or an address prefix.

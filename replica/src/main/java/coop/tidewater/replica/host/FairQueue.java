@@ -1,4 +1,4 @@
-package coop.tidewater.replica.mempool;
+package coop.tidewater.replica.host;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;

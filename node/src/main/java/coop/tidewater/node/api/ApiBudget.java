@@ -1,0 +1,40 @@
+package coop.tidewater.node.api;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
+
+/**
+ * What all of a node's clients may take between them.
+ *
+ * @param memoryBytes for connections, requests that are half read or unanswered, and answers that are not yet sent
+ * @param uplinkBytesPerSecond the whole link, of which peers have the first use
+ * @param peerBytesSent counts what they have used
+ */
+public record ApiBudget(long memoryBytes, int connections, long uplinkBytesPerSecond, LongSupplier peerBytesSent) {
+    private static final int HEAP_PARTS = 8;
+
+    /** A quarter of the open files, and no fewer than these, are kept for the disk and for peers. */
+    private static final int LEAST_RESERVED_FILES = 1_000;
+
+    /** As much as this process's heap and its limit on open files allow. */
+    public static ApiBudget of(long uplinkBytesPerSecond, LongSupplier peerBytesSent) {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        long spareFiles = Math.max(files / 4, files - Math.max(files / 4, LEAST_RESERVED_FILES));
+        long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_PARTS;
+        int connections = (int) Math.min(spareFiles, memoryBytes / 2 / Caller.CONNECTION_BYTES);
+        return new ApiBudget(memoryBytes, connections, uplinkBytesPerSecond, peerBytesSent);
+    }
+
+    /** For a door with no peers behind it. */
+    public static ApiBudget withAnyUplink() {
+        return of(Long.MAX_VALUE, () -> 0);
+    }
+
+    /** The part of the memory that actions may fill while they wait for their receipts. */
+    public long mempoolBytes() {
+        return memoryBytes / 4 * 3;
+    }
+}

@@ -1,0 +1,57 @@
+package coop.tidewater.node.api;
+
+import io.netty.channel.EventLoop;
+import java.util.function.IntSupplier;
+
+/** The part of the uplink that peers leave, divided among clients' answers. Only the I/O thread uses it. */
+final class ClientUplink {
+    /** A link that is fuller than this makes events queue. */
+    private static final double FULLEST_SHARE = 0.7;
+
+    private static final double LEAST_SHARE = 0.1;
+
+    private final ApiBudget budget;
+    private final ApiMetrics metrics;
+    private final FairScheduler link;
+    private long prepaidBytes;
+    private long reviewedBytes;
+    private long reviewedNanos = System.nanoTime();
+
+    ClientUplink(ApiBudget budget, EventLoop loop, ApiMetrics metrics) {
+        this.budget = budget;
+        this.metrics = metrics;
+        this.link = new FairScheduler(loop).rationedTo(FULLEST_SHARE);
+    }
+
+    /** @param send returns how many bytes it sent */
+    void schedule(Source source, IntSupplier send) {
+        link.schedule(
+                source,
+                () -> {
+                    int bytes = send.getAsInt();
+                    metrics.sent(bytes);
+                    return nanosFor(bytes);
+                },
+                () -> {});
+    }
+
+    /** These went out without waiting for a turn. */
+    void sentPrepaid(int bytes) {
+        prepaidBytes += bytes;
+        metrics.sent(bytes);
+    }
+
+    /** A few times a second. */
+    void review() {
+        long nowNanos = System.nanoTime();
+        long bytes = budget.peerBytesSent().getAsLong() + prepaidBytes;
+        double usedShare = (double) nanosFor(bytes - reviewedBytes) / Math.max(1, nowNanos - reviewedNanos);
+        link.rationedTo(Math.max(LEAST_SHARE, FULLEST_SHARE - usedShare));
+        reviewedBytes = bytes;
+        reviewedNanos = nowNanos;
+    }
+
+    private long nanosFor(long bytes) {
+        return (long) (1e9 * bytes / budget.uplinkBytesPerSecond());
+    }
+}

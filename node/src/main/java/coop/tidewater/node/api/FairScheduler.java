@@ -1,0 +1,165 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.replica.host.FairQueue;
+import coop.tidewater.replica.host.FairShare;
+import coop.tidewater.replica.host.TokenBucket;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the time of one resource among {@link Source}s: a pool of threads, the I/O thread itself, or the uplink. Each
+ * job is charged what it turned out to take, so no list of prices can be out of date. Only the I/O thread calls it.
+ */
+final class FairScheduler {
+    /** The I/O thread looks at its sockets again after running jobs for this long. */
+    private static final long SLICE_NANOS = 1_000_000;
+
+    /** A resource that is rationed may be used without a pause for this long. */
+    private static final double BURST_NANOS = 10_000_000;
+
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** @param work returns the nanoseconds that it is to be charged beyond those that it ran for */
+    private record Task(LongSupplier work, Runnable then) {}
+
+    static final class Job {
+        private final Source source;
+        private final List<FairShare> path;
+        private @Nullable Task task;
+
+        private Job(Source source, Task task) {
+            this.source = source;
+            this.path = source.path();
+            this.task = task;
+        }
+
+        /** It keeps its place, but no longer what it was to work on. */
+        void cancel() {
+            task = null;
+        }
+    }
+
+    private final EventLoop loop;
+    private final @Nullable Executor pool;
+    private final FairQueue<Job> waiting = new FairQueue<>();
+    private final TokenBucket ration = new TokenBucket();
+    private double share = Double.POSITIVE_INFINITY;
+    private int freeSlots;
+    private boolean isDispatchDue;
+
+    /** For jobs that run on the I/O thread. */
+    FairScheduler(EventLoop loop) {
+        this(loop, null, 1);
+    }
+
+    /** @param slots how many jobs may be in the pool at once */
+    FairScheduler(EventLoop loop, @Nullable Executor pool, int slots) {
+        this.loop = loop;
+        this.pool = pool;
+        this.freeSlots = slots;
+    }
+
+    /** From now on its jobs get only this part of the time, however many there are. */
+    FairScheduler rationedTo(double shareOfTime) {
+        share = shareOfTime;
+        return this;
+    }
+
+    /** @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first. */
+    void schedule(Source source, LongSupplier work, Runnable then) {
+        var job = new Job(source, new Task(work, then));
+        source.jobs.add(job);
+        waiting.add(job.path, job);
+        dispatchSoon();
+    }
+
+    /** For work that could not wait for its turn. */
+    void charge(Source source, long nanos) {
+        waiting.charge(source.path(), (double) nanos);
+    }
+
+    /** Never at once: all sockets that are ready must first have had their say, or the first to be read would win. */
+    private void dispatchSoon() {
+        if (!isDispatchDue && freeSlots > 0 && !waiting.isEmpty()) {
+            isDispatchDue = true;
+            post(loop, this::dispatch);
+        }
+    }
+
+    private void dispatch() {
+        long startNanos = System.nanoTime();
+        try {
+            while (freeSlots > 0 && !waiting.isEmpty() && restNanos() == 0) {
+                begin(waiting.remove());
+                if (System.nanoTime() - startNanos > SLICE_NANOS) {
+                    break;
+                }
+            }
+        } finally {
+            isDispatchDue = freeSlots > 0 && !waiting.isEmpty() && !loop.isShuttingDown();
+            if (isDispatchDue) {
+                var _ = loop.schedule(this::dispatch, restNanos(), TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    private long restNanos() {
+        if (share == Double.POSITIVE_INFINITY) {
+            return 0;
+        }
+        double balance = ration.refill(Source.nowMillis(), share * NANOS_PER_SECOND, BURST_NANOS);
+        return balance > 0 ? 0 : Math.max(SLICE_NANOS, (long) (-balance / share));
+    }
+
+    private void begin(Job job) {
+        Task task = job.task;
+        if (task == null) {
+            return;
+        }
+        job.source.jobs.remove(job);
+        if (pool == null) {
+            end(job, task, timed(task));
+            return;
+        }
+        freeSlots--;
+        pool.execute(() -> {
+            long nanos = 0;
+            try {
+                nanos = timed(task);
+            } finally {
+                long spentNanos = nanos;
+                post(loop, () -> {
+                    freeSlots++;
+                    dispatchSoon();
+                    end(job, task, spentNanos);
+                });
+            }
+        });
+    }
+
+    private static long timed(Task task) {
+        long startNanos = System.nanoTime();
+        return task.work().getAsLong() + System.nanoTime() - startNanos;
+    }
+
+    private void end(Job job, Task task, long workNanos) {
+        long startNanos = System.nanoTime();
+        task.then().run();
+        long nanos = workNanos + System.nanoTime() - startNanos;
+        waiting.charge(job.path, (double) nanos);
+        ration.spend(nanos);
+    }
+
+    static void post(EventLoop loop, Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException e) {
+            // The server has stopped, and its connections with it.
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.replica.host.FairShare;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Whose turn a connection's requests take, before any signature says whose they are. Everything at the door is divided
+ * along one path: among ranks, then address prefixes, then addresses, and behind one address again among ranks and then
+ * connections. Addresses are cheap, so it is the rank that keeps a proxy's service when a thousand strangers crowd in, from
+ * elsewhere or from behind the same address. Only the I/O thread uses it.
+ */
+final class Source {
+    private static final int IPV4_PREFIX_BITS = 24;
+    private static final int IPV6_PREFIX_BITS = 56;
+    private static final double EARNINGS_MEMORY_MILLIS = 60_000;
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
+    /** Earned by receipts, of which an account counts one in a block: that takes keys, and draws on their quotas. */
+    enum Rank {
+        STRANGER(0, 1, 64),
+        MEMBER(0.5, 2, 1_024),
+
+        /** Many members behind one connection or address. */
+        HUB(100, 8, 16_384);
+
+        final double recentReceipts;
+        final FairShare share;
+
+        /** How many requests may wait to be served before no more are read. */
+        final int window;
+
+        Rank(double recentReceipts, int weight, int window) {
+            this.recentReceipts = recentReceipts;
+            this.share = new FairShare(name(), weight);
+            this.window = window;
+        }
+    }
+
+    /** A count of receipts that fades. */
+    private static final class Earnings {
+        private double receipts;
+        private long countedMillis;
+
+        void add(int more) {
+            long nowMillis = nowMillis();
+            receipts = receipts * Math.exp((countedMillis - nowMillis) / EARNINGS_MEMORY_MILLIS) + more;
+            countedMillis = nowMillis;
+        }
+
+        Rank rank() {
+            add(0);
+            return receipts >= Rank.HUB.recentReceipts
+                    ? Rank.HUB
+                    : receipts >= Rank.MEMBER.recentReceipts ? Rank.MEMBER : Rank.STRANGER;
+        }
+    }
+
+    /** What the connections from one address have in common. */
+    static final class Home {
+        final InetAddress address;
+        private final Earnings earnings = new Earnings();
+        int connections;
+
+        Home(InetAddress address) {
+            this.address = address;
+        }
+    }
+
+    final Home home;
+
+    /** Its work that waits for a turn. */
+    final List<FairScheduler.Job> jobs = new ArrayList<>(2);
+
+    private final FairShare prefix;
+    private final FairShare address;
+    private final FairShare connection = FairShare.equal(new Object());
+    private final Earnings earnings = new Earnings();
+
+    Source(Home home) {
+        byte[] bytes = home.address.getAddress();
+        ByteBuffer bits = ByteBuffer.wrap(bytes);
+        this.home = home;
+        this.address = FairShare.equal(home.address);
+        this.prefix = bytes.length == Integer.BYTES
+                ? FairShare.equal(bits.getInt() >>> (Integer.SIZE - IPV4_PREFIX_BITS))
+                : FairShare.equal(bits.getLong() >>> (Long.SIZE - IPV6_PREFIX_BITS));
+    }
+
+    List<FairShare> path() {
+        return List.of(home.earnings.rank().share, prefix, address, rank().share, connection);
+    }
+
+    Rank rank() {
+        return earnings.rank();
+    }
+
+    void earned(int receiptCount) {
+        earnings.add(receiptCount);
+        home.earnings.add(receiptCount);
+    }
+
+    /** The connection has closed. */
+    void cancelJobs() {
+        jobs.forEach(FairScheduler.Job::cancel);
+        jobs.clear();
+    }
+
+    static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
+    }
+}

@@ -1,0 +1,83 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.wire.Encoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.util.List;
+
+/** A socket that speaks just enough HTTP to misbehave, from any address of the loopback network. */
+record RawClient(Socket socket) implements AutoCloseable {
+
+    /** From 127.1.0.1, 127.1.1.1 and so on: each prefix is a /24 of its own. */
+    static RawClient from(int prefix, int host, InetSocketAddress node) throws IOException {
+        var socket = new Socket(Proxy.NO_PROXY);
+        byte[] address = {127, (byte) (1 + prefix / 256), (byte) prefix, (byte) (1 + host)};
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(60_000);
+        socket.bind(new InetSocketAddress(InetAddress.getByAddress(address), 0));
+        socket.connect(node);
+        return new RawClient(socket);
+    }
+
+    RawClient send(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+        return this;
+    }
+
+    RawClient get(String path) throws IOException {
+        return send("GET " + path + " HTTP/1.1\r\nHost: node\r\n\r\n");
+    }
+
+    RawClient post(byte[] batch) throws IOException {
+        send("POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Type: application/octet-stream\r\nContent-Length: "
+                + batch.length + "\r\n\r\n");
+        socket.getOutputStream().write(batch);
+        return this;
+    }
+
+    static byte[] batch(List<? extends Request> requests) {
+        var out = new Encoder();
+        requests.forEach(request -> new Request.Tagged(0, request).encode(out));
+        return out.toBytes();
+    }
+
+    /** Reads an answer's head, and as much of its body as that announces. Returns its status, or 0 if the node hung up. */
+    int status() {
+        try {
+            int status = Integer.parseInt(line().split(" ")[1]);
+            int bodyBytes = 0;
+            for (String header; !(header = line()).isEmpty(); ) {
+                if (header.startsWith("content-length: ")) {
+                    bodyBytes = Integer.parseInt(header.split(" ")[1]);
+                }
+            }
+            socket.getInputStream().skipNBytes(bodyBytes);
+            return status;
+        } catch (IOException hungUp) {
+            return 0;
+        }
+    }
+
+    String line() throws IOException {
+        InputStream in = socket.getInputStream();
+        var line = new StringBuilder();
+        for (int next; (next = in.read()) != '\n'; line.append((char) next)) {
+            if (next < 0) {
+                throw new IOException("the node hung up");
+            }
+        }
+        return line.toString().strip();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
