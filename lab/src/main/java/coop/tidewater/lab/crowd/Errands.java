@@ -29,13 +29,19 @@ final class Errands {
         open++;
         Pursuit pursuit = switch (stage.variation().client()) {
             case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
-            case LIBRARY ->
-                new LibraryFailover(
-                        policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()))
-                                .begin(kind, firstNode, LibraryFailover.millis(timers.seconds())),
-                        stage.nodes());
+            case LIBRARY -> new LibraryFailover(begin(account, kind, firstNode), stage.nodes());
         };
         new Errand(this, timers, pursuit, task, dueSeconds + retry.giveUpSeconds()).poll();
+    }
+
+    /** A device chooses even its first node by the library's policy. */
+    private Failover begin(long account, Failover.Kind kind, int firstNode) {
+        FailoverPolicy policy =
+                policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()));
+        long nowMillis = LibraryFailover.millis(timers.seconds());
+        return stage.hasDevice(account, timers.seconds())
+                ? policy.begin(kind, nowMillis)
+                : policy.begin(kind, firstNode, nowMillis);
     }
 
     int open() {

@@ -13,6 +13,11 @@ public interface NodeApi {
 
     void submit(Action action, boolean isRepeat, int node, Listener listener);
 
+    /** A forgery or a copy, which never comes from the member's own device. */
+    default void submitHostile(Action action, int node, Listener listener) {
+        submit(action, false, node, listener);
+    }
+
     void read(long reader, Query<?> query, long minPosition, int node, Listener listener);
 
     /** Whether the runner only plays that node. */

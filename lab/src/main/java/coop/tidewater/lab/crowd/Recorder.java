@@ -66,11 +66,15 @@ final class Recorder {
 
     /** For a copy that nobody waits for. */
     void submit(Sent sent, int node) {
-        submit(sent, false, node, (_, _, _) -> {});
+        nodes.submitHostile(sent.action(), node, recording(sent, node, (_, _, _) -> {}));
     }
 
     void submit(Sent sent, boolean isRepeat, int node, NodeApi.Listener listener) {
-        nodes.submit(sent.action(), isRepeat, node, (reply, _, seconds) -> {
+        nodes.submit(sent.action(), isRepeat, node, recording(sent, node, listener));
+    }
+
+    private NodeApi.Listener recording(Sent sent, int node, NodeApi.Listener listener) {
+        return (reply, _, seconds) -> {
             switch (reply) {
                 case Reply.Receipted(long position, Outcome outcome, BlockHeader block) -> {
                     history.receipted(sent.entry(), Placement.of(position, outcome), seconds);
@@ -89,7 +93,7 @@ final class Recorder {
                 case Reply.Taken _, Reply.Value _, Reply.Stale _ -> {}
             }
             listener.hear(reply, node, seconds);
-        });
+        };
     }
 
     void read(long reader, Query<?> query, long minPosition, int node, NodeApi.Listener listener) {

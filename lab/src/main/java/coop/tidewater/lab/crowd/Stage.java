@@ -3,6 +3,8 @@ package coop.tidewater.lab.crowd;
 import coop.tidewater.lab.workload.NodeHealth;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.crypto.Hash;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** What one share of the load is played on. */
@@ -13,6 +15,23 @@ public record Stage(Cast cast, NodeHealth health, Share share, Hash network, Act
 
     public Workload workload() {
         return cast.workload();
+    }
+
+    /** Whether the account is a member who uses a device of their own at that time. A larger share keeps those of a smaller. */
+    public boolean hasDevice(long account, double seconds) {
+        if (account >= cast.population().members()) {
+            return false;
+        }
+        double lot = new SplittableRandom(workload().seed() + account).nextDouble();
+        List<Workload.Phase> phases = workload().phases();
+        double endSeconds = 0;
+        for (Workload.Phase phase : phases) {
+            endSeconds += phase.seconds();
+            if (seconds < endSeconds) {
+                return lot < phase.traffic().devices();
+            }
+        }
+        return lot < phases.getLast().traffic().devices();
     }
 
     /** The same in every share. */

@@ -37,7 +37,7 @@ public final class ReportJson {
     }
 
     public static JsonNode tree(Object value) {
-        return MAPPER.valueToTree(value);
+        return MAPPER.readTree(write(value));
     }
 
     public static ShareRecord readRecord(String json) {

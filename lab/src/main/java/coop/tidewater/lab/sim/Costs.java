@@ -31,6 +31,12 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
     /** The API's thread, for a request and its answer. */
     static final double REQUEST = 20;
 
+    /** The same over HTTPS, by itself. */
+    static final double DEVICE_REQUEST = 60;
+
+    static final double FULL_HANDSHAKE = 1_200;
+    static final double RESUMED_HANDSHAKE = 600;
+
     static final double ACTION_SIGNATURE = 48;
 
     /** To decode and hash an action, whether its signature is checked or not. */

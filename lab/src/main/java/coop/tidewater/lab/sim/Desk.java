@@ -25,11 +25,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Where a node's clients wait. It does for the replica what the HTTP API does, with the same bytes and processor time. */
 final class Desk {
-    /** Whoever asks. Answers run on its agenda, and it is at the site of its home node. */
-    record Client(Agenda agenda, int homeNode) {}
+    /**
+     * Whoever asks. Answers run on its agenda, and it is at the site of its home node.
+     *
+     * @param isDevice if so it speaks HTTPS on a connection of its own, and otherwise shares a stream
+     * @param disconnected runs in place of an answer if the node's process is gone
+     */
+    record Client(Agenda agenda, int homeNode, boolean isDevice, Runnable disconnected) {}
 
     private record Waiter(Client client, Action action, Optional<Runnable> onTaken, Consumer<Fate> answer) {}
 
@@ -46,6 +52,18 @@ final class Desk {
     private static final int REFUSAL_BYTES = 100;
     private static final int READ_BYTES = 20;
     private static final int ACKNOWLEDGEMENT_BYTES = 5;
+
+    /** A browser's headers, and the node's together with the certified header that each answer to a device needs. */
+    private static final int DEVICE_REQUEST_BYTES = 350;
+
+    private static final int DEVICE_ANSWER_BYTES = 300;
+
+    /** With TCP's own packets. The full handshake has a chain of 2 KB. */
+    private static final int HELLO_BYTES = 700;
+
+    private static final int FULL_HANDSHAKE_BYTES = 2_700;
+    private static final int RESUMED_HANDSHAKE_BYTES = 500;
+
     private static final long MAX_READ_WAIT_MICROS = Micros.ofSeconds(2);
 
     /** The API's threads know of the replica only what it has published, and it does so this often. */
@@ -83,7 +101,11 @@ final class Desk {
     /** A refusal comes back as {@link Fate.Open}. */
     void submit(Client client, Action action, boolean isRepeat, Optional<Runnable> onTaken, Consumer<Fate> answer) {
         var waiter = new Waiter(client, action, onTaken, answer);
-        receive(action.bytes().length, () -> {
+        receive(client, action.bytes().length, () -> {
+            if (machine.middleman().ignoresClients()) {
+                acknowledge(waiter);
+                return;
+            }
             if (answers(waiter) || joins(waiter)) {
                 return;
             }
@@ -165,10 +187,10 @@ final class Desk {
 
     /** A node that is behind holds the read for a while. The answer is empty if that is not enough, or if it is not serving. */
     void read(Client client, long account, long minPosition, Consumer<Optional<Read>> answer) {
-        receive(READ_BYTES, () -> {
+        receive(client, READ_BYTES, () -> {
             var reader = new Reader(
                     client, account, minPosition, machine.agenda().nowMicros() + MAX_READ_WAIT_MICROS, answer);
-            if (!answersRead(reader)) {
+            if (!machine.middleman().ignoresClients() && !answersRead(reader)) {
                 heldReads.add(reader);
             }
         });
@@ -190,14 +212,26 @@ final class Desk {
         return true;
     }
 
-    private void receive(int sizeBytes, Runnable handling) {
-        machine.port()
-                .fromClient(
-                        sizeBytes,
-                        () -> apiThread.run(0, Costs.REQUEST, () -> {
-                            lookAtReplica();
-                            handling.run();
-                        }));
+    void shakeHands(Client client, boolean resumes, Runnable done) {
+        double workMicros = resumes ? Costs.RESUMED_HANDSHAKE : Costs.FULL_HANDSHAKE;
+        Runnable answer = () -> send(client, resumes ? RESUMED_HANDSHAKE_BYTES : FULL_HANDSHAKE_BYTES, done);
+        machine.port().fromClient(HELLO_BYTES, () -> apiThread.run(0, workMicros, answer));
+    }
+
+    /** Those that have been promised an answer. */
+    Stream<Client> waitingClients() {
+        return Stream.concat(
+                waiting.values().stream().flatMap(List::stream).map(Waiter::client),
+                heldReads.stream().map(Reader::client));
+    }
+
+    private void receive(Client client, int sizeBytes, Runnable handling) {
+        double workMicros = client.isDevice ? Costs.DEVICE_REQUEST : Costs.REQUEST;
+        Runnable reading = () -> apiThread.run(0, workMicros, () -> {
+            lookAtReplica();
+            handling.run();
+        });
+        machine.port().fromClient(sizeBytes + (client.isDevice ? DEVICE_REQUEST_BYTES : 0), reading);
     }
 
     private void lookAtReplica() {
@@ -210,7 +244,7 @@ final class Desk {
 
     private void reply(Client client, int sizeBytes, Runnable arrival) {
         if (machine.middleman().answersClients()) {
-            send(client, sizeBytes, arrival);
+            send(client, sizeBytes + (client.isDevice ? DEVICE_ANSWER_BYTES : 0), arrival);
         }
     }
 
@@ -218,7 +252,7 @@ final class Desk {
         machine.port()
                 .toClient(
                         sizeBytes,
-                        world.plan().topology().oneWayMicros(machine.id(), client.homeNode),
+                        machine.tripMicros(client),
                         micros -> machine.agenda().post(client.agenda, micros, Task.of(arrival)));
     }
 }

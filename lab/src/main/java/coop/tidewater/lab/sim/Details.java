@@ -33,6 +33,11 @@ record Details(World world, Chronicle chronicle, Tally tally) {
         }
         json.put("worst_coop_p99_ms", tally.worstCoopP99Millis());
         json.set("read_ms", Json.of(Waits.sum(tally.readsByPhase())));
+        json.put(
+                "connections_opened",
+                world.crowds().stream()
+                        .mapToLong(SimulatedClients::connectionsOpened)
+                        .sum());
         List<Performance.Payout> payouts = world.clients().stream()
                 .flatMap(clients -> clients.payouts().stream())
                 .toList();

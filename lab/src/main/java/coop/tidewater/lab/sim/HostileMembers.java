@@ -58,8 +58,8 @@ record HostileMembers(
         if (isSmuggled) {
             new Mole(world, entry).smuggle(List.of(action.toItem()));
         } else {
-            var client = new Desk.Client(entry.agenda(), entry.id());
-            entry.serve(desk -> desk.submit(client, action, true, Optional.empty(), _ -> {}));
+            var client = new Desk.Client(entry.agenda(), entry.id(), false, () -> {});
+            entry.ask(client, desk -> desk.submit(client, action, true, Optional.empty(), _ -> {}));
         }
     }
 

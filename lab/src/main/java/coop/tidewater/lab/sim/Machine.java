@@ -6,6 +6,7 @@ import coop.tidewater.lab.sim.store.Books;
 import coop.tidewater.lab.sim.store.Logbook;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
@@ -46,6 +47,8 @@ final class Machine implements Clock {
     private Books books;
     private @Nullable Backup backup;
     private @Nullable Hearsay hearsay;
+    private int life;
+    private boolean hasPower = true;
     private boolean diskIsOriginal = true;
     private boolean wasRestoredSilently;
     private boolean hasForkedUnawares;
@@ -86,6 +89,8 @@ final class Machine implements Clock {
 
     void start() {
         if (--reasonsToBeDown == 0) {
+            life++;
+            hasPower = true;
             process = new NodeProcess(world, this);
             port.open(process);
         }
@@ -106,8 +111,13 @@ final class Machine implements Clock {
 
     void stop(boolean losesPower) {
         reasonsToBeDown++;
+        hasPower &= !losesPower;
         if (process != null) {
+            life++;
             port.shut(!losesPower);
+            if (hasPower) {
+                process.desk().waitingClients().forEach(this::disconnect);
+            }
             process.kill();
             pastCounts.add(process.replica().counters());
             pastBusyMicros += process.busyMicros();
@@ -252,11 +262,28 @@ final class Machine implements Clock {
         conduct.excuse();
     }
 
-    /** A client's request has arrived. With nobody to take it, it is lost. */
-    void serve(Consumer<Desk> request) {
-        if (process != null) {
-            process.serve(request);
-        }
+    /** To be called on the client's agenda. A machine with no process refuses the request, unless it has no power either. */
+    void ask(Desk.Client client, Consumer<Desk> request) {
+        client.agenda().post(agenda, client.agenda().nowMicros() + tripMicros(client), Task.of(() -> {
+            if (process != null) {
+                request.accept(process.desk());
+            } else if (hasPower) {
+                disconnect(client);
+            }
+        }));
+    }
+
+    private void disconnect(Desk.Client client) {
+        agenda.post(client.agenda(), agenda.nowMicros() + tripMicros(client), Task.of(client.disconnected()));
+    }
+
+    long tripMicros(Desk.Client client) {
+        return world.plan().topology().oneWayMicros(client.homeNode(), id);
+    }
+
+    /** Another number after each start and each stop. */
+    int life() {
+        return life;
     }
 
     @Override

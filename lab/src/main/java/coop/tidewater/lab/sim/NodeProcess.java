@@ -134,10 +134,8 @@ final class NodeProcess implements Effects, Port.Listener {
         scribe.interrupt();
     }
 
-    void serve(Consumer<Desk> request) {
-        if (!machine.middleman().ignoresClients()) {
-            request.accept(desk);
-        }
+    Desk desk() {
+        return desk;
     }
 
     private void post(Consumer<Replica> input) {

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Fault;
@@ -56,7 +57,15 @@ record Scenario(
             double peakSeconds,
             Scaling scaling,
             Genesis.Discipline discipline,
-            List<Limit> limits) {}
+            ClientKind client,
+            List<Limit> limits) {
+        @Override
+        public String toString() {
+            return nodes + " nodes"
+                    + (discipline.suspends() ? "" : " without suspension")
+                    + (client == ClientKind.LIBRARY ? " with the library" : "");
+        }
+    }
 
     /** The workload just as its file has it. */
     static Scenario of(Workload workload) {

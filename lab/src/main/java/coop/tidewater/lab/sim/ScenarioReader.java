@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.liar.Hoarder;
 import coop.tidewater.lab.sim.Scenario.Candidates;
 import coop.tidewater.lab.sim.net.Conditions;
@@ -200,6 +201,7 @@ final class ScenarioReader {
                 seconds,
                 new Scaling(factor, factor, 1, OptionalDouble.empty()),
                 skip("no-suspension") ? Genesis.Discipline.OFF : Genesis.Discipline.STANDARD,
+                skip("library") ? ClientKind.LIBRARY : ClientKind.FIXED,
                 new ArrayList<>()));
     }
 

@@ -184,16 +184,17 @@ public final class SimCommand implements Callable<Integer> {
                 .putPOJO("costs", tuning.costs());
         var population = new Population(supported(scenario.workload(seconds, scaling())), size);
         List<Result> results = seedRange(1)
-                .mapToObj(seed -> run(scenario.plan(seed, population, tuning, tuning.discipline()), threads))
+                .mapToObj(seed -> run(
+                        scenario.plan(seed, population, tuning, tuning.discipline())
+                                .with(client.kind()),
+                        threads))
                 .toList();
         return report.setAll(summary.toJson()).setAll(results.getFirst().details());
     }
 
     private static Workload supported(Workload workload) {
-        if (workload.hasDevices()
-                || workload.hasBulkPayments()
-                || !workload.abusers().isEmpty()) {
-            throw new WorkloadException(workload.name() + ": the simulator has no devices, bulk batches or abusers");
+        if (workload.hasBulkPayments() || !workload.abusers().isEmpty()) {
+            throw new WorkloadException(workload.name() + ": the simulator has no bulk batches or abusers");
         }
         return workload;
     }
@@ -226,19 +227,19 @@ public final class SimCommand implements Callable<Integer> {
 
     private ObjectNode measure(Scenario scenario, Scenario.Check check, long seed, int runThreads) {
         var population = new Population(scenario.workload(check.peakSeconds(), check.scaling()), check.nodes());
-        Result result = run(scenario.plan(seed, population, tuning, check.discipline()), runThreads);
+        Result result =
+                run(scenario.plan(seed, population, tuning, check.discipline()).with(check.client()), runThreads);
         var alone = new Summary();
         alone.add(result);
         return alone.toJson().setAll(result.details());
     }
 
     private boolean keepsLimits(String name, Scenario.Check check, List<ObjectNode> reports) {
-        String size = check.nodes() + " nodes" + (check.discipline().suspends() ? "" : " without suspension");
         boolean keptAll = true;
         for (Limit limit : check.limits()) {
             double value = limit.medianOf(reports);
             keptAll &= limit.allows(value);
-            say("%-6s %s at %s: %s, is %s".formatted(limit.allows(value) ? "ok" : "FAILED", name, size, limit, value));
+            say("%-6s %s at %s: %s, is %s".formatted(limit.allows(value) ? "ok" : "FAILED", name, check, limit, value));
         }
         return keptAll;
     }
@@ -250,7 +251,8 @@ public final class SimCommand implements Callable<Integer> {
         OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             seedRange(RANDOM_SEEDS)
-                    .mapToObj(seed -> CompletableFuture.runAsync(() -> run(RandomPlan.of(seed, size), 1), pool))
+                    .mapToObj(seed -> CompletableFuture.runAsync(
+                            () -> run(RandomPlan.of(seed, size).with(client.kind()), 1), pool))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
@@ -264,8 +266,7 @@ public final class SimCommand implements Callable<Integer> {
                 .map(offset -> firstSeed + offset);
     }
 
-    private Result run(Plan withAnyClient, int runThreads) {
-        Plan plan = withAnyClient.with(client.kind());
+    private Result run(Plan plan, int runThreads) {
         if (isVerbose) {
             say(plan.toString());
         }

@@ -14,7 +14,6 @@ import coop.tidewater.lab.crowd.Variation;
 import coop.tidewater.lab.sim.store.Fate;
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.lab.sim.time.Task;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.api.Problem;
@@ -36,6 +35,7 @@ final class SimulatedClients implements Timers, NodeApi {
     private static final Reply TAKEN = new Reply.Taken();
     private static final Reply REFUSED = new Reply.Failed(new Problem(Problem.Code.OVERLOADED, ""));
     private static final Reply NOT_READY = new Reply.Failed(new Problem(Problem.Code.NOT_READY, ""));
+    private static final Reply UNREACHABLE = new Reply.Failed(new Problem(Problem.Code.UNREACHABLE, ""));
 
     /** A node has said that the action's number is used, and had no receipt for it. */
     record Closure(Action action, Fate.Closed fate) {}
@@ -46,6 +46,8 @@ final class SimulatedClients implements Timers, NodeApi {
     private final World world;
     private final Plan plan;
     private final Agenda agenda;
+    private final Stage stage;
+    private final DeviceConnections devices;
     private final ClientHistory history;
     private final Clients clients;
     private final Queue<Supplier<Cue>> drawn = new ArrayDeque<>();
@@ -60,7 +62,8 @@ final class SimulatedClients implements Timers, NodeApi {
         this.agenda = agenda;
         Hash network = world.genesis().hash();
         var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
-        var stage = new Stage(
+        devices = new DeviceConnections(world, agenda);
+        stage = new Stage(
                 world.cast(), new PlannedHealth(plan), share, network, new CheapSigner(plan, network), variation);
         history = new ClientHistory(world.referee().findings());
         clients = new Clients(stage, this, this, history);
@@ -74,6 +77,10 @@ final class SimulatedClients implements Timers, NodeApi {
 
     ClientHistory history() {
         return history;
+    }
+
+    long connectionsOpened() {
+        return devices.opened();
     }
 
     List<Closure> closures() {
@@ -92,11 +99,21 @@ final class SimulatedClients implements Timers, NodeApi {
 
     @Override
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
-        Desk.Client client = clientFor(action.signer());
+        submit(action, isRepeat, stage.hasDevice(action.signer(), seconds()), node, listener);
+    }
+
+    @Override
+    public void submitHostile(Action action, int node, Listener listener) {
+        submit(action, false, false, node, listener);
+    }
+
+    private void submit(Action action, boolean isRepeat, boolean isDevice, int node, Listener listener) {
+        Desk.Client client = clientFor(action.signer(), isDevice, node, listener);
         Optional<Runnable> onTaken = plan.client() == ClientKind.LIBRARY
                 ? Optional.of(() -> listener.hear(TAKEN, node, seconds()))
                 : Optional.empty();
         ask(
+                action.signer(),
                 client,
                 node,
                 desk -> desk.submit(
@@ -110,9 +127,10 @@ final class SimulatedClients implements Timers, NodeApi {
     /** Whatever the query, it is the reader's account that is proved, and that is checked. */
     @Override
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
-        Desk.Client client = clientFor(reader);
+        Desk.Client client = clientFor(reader, stage.hasDevice(reader, seconds()), node, listener);
         Optional<Saved> saved = Optional.ofNullable(lastSaved.get(reader));
         ask(
+                reader,
                 client,
                 node,
                 desk -> desk.read(client, reader, minPosition, answer -> {
@@ -157,13 +175,17 @@ final class SimulatedClients implements Timers, NodeApi {
         };
     }
 
-    private Desk.Client clientFor(long account) {
-        return new Desk.Client(agenda, world.cast().homeOf((int) account) % plan.nodes());
+    private Desk.Client clientFor(long account, boolean isDevice, int node, Listener listener) {
+        int homeNode = world.cast().homeOf((int) account) % plan.nodes();
+        return new Desk.Client(agenda, homeNode, isDevice, () -> listener.hear(UNREACHABLE, node, seconds()));
     }
 
-    private void ask(Desk.Client client, int node, Consumer<Desk> request) {
+    private void ask(long account, Desk.Client client, int node, Consumer<Desk> request) {
         Machine machine = world.machines().get(node);
-        long tripMicros = plan.topology().oneWayMicros(client.homeNode(), node);
-        agenda.post(machine.agenda(), agenda.nowMicros() + tripMicros, Task.of(() -> machine.serve(request)));
+        if (client.isDevice()) {
+            devices.whenOpen(account, client, machine, () -> machine.ask(client, request));
+        } else {
+            machine.ask(client, request);
+        }
     }
 }

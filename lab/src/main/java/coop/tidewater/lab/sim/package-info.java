@@ -5,7 +5,7 @@
  * What to run    SimCommand, SimOptions, Plan, Membership, Trouble, Leave
  *   from a file  Scenario, ScenarioReader, Limit
  *   from a seed  RandomPlan, RandomTroubles, RandomReturns, RandomLies, RandomHardships, Dice
- * The world      World, Cues, Foundation, SimulatedClients, CheapSigner, PlannedHealth, Operators; net/ and time/
+ * The world      World, Cues, Foundation, SimulatedClients, DeviceConnections, CheapSigner, PlannedHealth, Operators; net/ and time/
  * One node       Machine, NodeProcess, Desk, Scribe, CheapNotary, Verdicts; store/
  *   its time     Costs, Noise, SignatureThreads, LedgerThread; cpu/
  * Liars          Mole, Twins, FalseDonor

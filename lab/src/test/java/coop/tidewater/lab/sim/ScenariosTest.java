@@ -80,6 +80,22 @@ class ScenariosTest {
     }
 
     @Test
+    void aDeviceWaitsTwoRoundTripsMoreForANewConnectionAndTheNodeSendsItMore() {
+        var shared = run("peak", 10, 1).details();
+        Result phones = run("phones", 10, 1);
+        var devices = phones.details();
+
+        assertThat(devices.at("/connections_opened").asLong())
+                .isBetween(1_000L, phones.waits().offered());
+        assertThat(shared.at("/connections_opened").asLong()).isZero();
+        assertThat(devices.at("/phases/0/read_ms/p50").asDouble()
+                        - shared.at("/phases/0/read_ms/p50").asDouble())
+                .isBetween(39.0, 45.0);
+        assertThat(devices.at("/node_mbit_out_to_clients/max").asDouble())
+                .isGreaterThan(1.3 * shared.at("/node_mbit_out_to_clients/max").asDouble());
+    }
+
+    @Test
     void theNumberOfThreadsChangesNothing() {
         Result alone = run("third-down", 1);
         Result shared = run("third-down", 3);
