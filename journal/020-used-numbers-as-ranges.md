@@ -25,3 +25,5 @@ position. The number is looked at first, so that an applied action is never repo
 **What it costs.** The ranges are part of the account's record, so they are hashed in each block that touches it, and
 travel with each proved read of it. A member who leaves gaps on purpose can grow their own record to between 64 KB and
 about 450 KB, at one signed action for each range. That attack has not been measured.
+
+It was measured later, and the ranges moved to pages: see [321](321-used-numbers-in-pages.md).

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the command does when the only node that it knows lies. Each test has a payer of its own. */
 @Timeout(300)
@@ -83,14 +85,16 @@ class FalseNodeTest {
         assertThat(network.succeeds("balance alice")).contains(" 800 credits");
     }
 
-    @Test
-    void theLastNumberStopsNobodyFromSigning() throws IOException {
+    /** The first can take no position; the second does. */
+    @ParameterizedTest
+    @ValueSource(longs = {Action.MAX_NUMBER, 1L << 61})
+    void theLastNumberStopsNobodyFromSigning(long number) throws IOException {
         Wallet.Key carol = network.wallet().key("carol");
         Action last = Action.sign(
                 network.wallet().network().id(),
                 carol.account().orElseThrow(),
                 carol.secret(),
-                Action.MAX_NUMBER,
+                number,
                 new Operation.Transfer(1, 1));
         Files.writeString(network.folder.resolve("last"), HexFormat.of().formatHex(last.bytes()));
         new Terminal(network.folder).run("net", "send @last --timeout 5");

@@ -50,7 +50,7 @@ class AbuseTest {
     void aMemberWhoPostsAllDayWritesAFewMegabytes() {
         var post = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
         assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
-                .isBetween(8L << 20, 17L << 20);
+                .isBetween(4L << 20, 9L << 20);
 
         town.pass(DAY_MILLIS);
         assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
@@ -60,13 +60,14 @@ class AbuseTest {
     @Test
     void aMemberWithoutCreditsCannotFillTheHistoryWithFailures() {
         var overdraw = new Operation.Transfer(1, Long.MAX_VALUE);
-        assertThat(order(200_000, () -> action(MEMBER, overdraw))).isBetween(60_000L, 150_000L);
+        assertThat(order(50_000, () -> action(MEMBER, overdraw))).isBetween(9_000L, 20_000L);
     }
 
     @Test
     void scatteredNumbersDoNotMakeARecordLarge() {
-        var numbers = new Random(1).longs(0, 1L << 61).iterator();
-        order(40_000, () -> action(MEMBER, numbers.nextLong(), new Operation.Transfer(1, 1)));
+        var numbers = new Random(1).longs(40_000, 0, 1L << 61).sorted().iterator();
+        assertThat(order(40_000, () -> action(MEMBER, numbers.nextLong(), new Operation.Transfer(MEMBER, 1))))
+                .isEqualTo(40_000);
 
         assertThat(Town.read(ledger, new Query.OfAccount(MEMBER)).orElseThrow().bytes().length)
                 .isLessThan(4096);

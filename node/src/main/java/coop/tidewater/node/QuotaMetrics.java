@@ -5,8 +5,8 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Coop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.Optional;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 
 /** Who uses what, by co-op and quota, as of the newest certified block. */
 record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
@@ -27,19 +27,12 @@ record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
                 .name(name)
                 .help(help)
                 .labelNames("coop", "quota")
-                .callback(report -> {
-                    Optional<Coop> coop;
-                    for (int id = 0; (coop = ledger.coop(id)).isPresent(); id++) {
-                        if (coop.get().exists()) {
+                .callback(report -> IntStream.iterate(0, id -> ledger.coop(id).isPresent(), id -> id + 1)
+                        .forEach(id -> ledger.coop(id).filter(Coop::exists).ifPresent(coop -> {
                             for (Quota quota : Quota.SHARED) {
-                                report.call(
-                                        (double) bytes.applyAsLong(coop.get(), quota),
-                                        String.valueOf(id),
-                                        quota.slug());
+                                report.call((double) bytes.applyAsLong(coop, quota), String.valueOf(id), quota.slug());
                             }
-                        }
-                    }
-                })
+                        })))
                 .register(registry);
     }
 }

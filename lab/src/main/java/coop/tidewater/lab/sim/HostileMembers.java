@@ -68,7 +68,7 @@ record HostileMembers(
         long signer = (long) world.cast().accounts() + random.nextInt(Foundation.HOSTILE_MEMBERS);
         long number = switch (abuse) {
             case SCATTERED_NUMBERS -> random.nextLong(Action.MAX_NUMBER);
-            case HIGHEST_NUMBERS -> Action.MAX_NUMBER - random.nextInt(1_000);
+            case HIGHEST_NUMBERS -> Action.highestNumberAt(0) - random.nextInt(1_000);
             case SAME_NUMBERS -> nowMicros / Micros.PER_SECOND;
             case NEW_SPACES, LONG_POSTS -> nowMicros;
         };

@@ -86,6 +86,10 @@ class ShippedQuotasTest {
                 where + "ten times a mean member",
                 10 * personalBytes / workload.members(),
                 budget.ofAccount(Quota.PERSONAL));
+        fits(
+                where + "a member whose joins all fail",
+                10 * joins * ACTION_BYTES / workload.members(),
+                budget.ofAccount(Quota.FAILURES));
         fits(where + "business", (treasury + hotSender + admin + others) * ACTION_BYTES, budget.business());
         fits(where + "posts and joins", share * personalBytes, budget.personal());
         fits(where + "failures, if all joins fail", share * joins * ACTION_BYTES, budget.ofCoop(Quota.FAILURES));
@@ -126,7 +130,7 @@ class ShippedQuotasTest {
         Budget median = budgetOf(workload, workload.coops() / 2);
 
         assertThat(inAYear(largest.ofAccount(Quota.PERSONAL))).isLessThan(1_200_000_000L);
-        assertThat(inAYear(largest.ofAccount(Quota.FAILURES))).isLessThan(1_200_000_000L);
+        assertThat(inAYear(largest.ofAccount(Quota.FAILURES))).isLessThan(300_000_000L);
         assertThat(median.memory().bytes()).isLessThan(2_000_000);
         double normalBytesAYear =
                 3600.0 * HOURS_A_YEAR * workload.phases().getFirst().rate() * ACTION_BYTES;

@@ -27,7 +27,7 @@ import java.util.function.IntToLongFunction;
  * touched, over those of the blocks that are not yet certified, over the certified ones. Readers see only the last.
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
-    private static final int USUAL_RECORD_BYTES = 64;
+    private static final int USUAL_RECORD_BYTES = 96;
     private static final int LONG_RECORD_BYTES = 256;
 
     private final Table table;

@@ -106,7 +106,7 @@ class PendingActionsTest {
         Action taken = node.sign(0, post);
         var waiting = client.submit(taken);
         node.submitted.take();
-        node.order(Stream.generate(() -> node.sign(0, post)).limit(1100).toList());
+        node.order(Stream.generate(() -> node.sign(0, post)).limit(600).toList());
 
         Problem passedOver = failureOf(waiting).problem();
         assertThat(passedOver.code()).as("it was taken, so it is not refused").isEqualTo(Code.OUTCOME_UNKNOWN);
@@ -116,7 +116,7 @@ class PendingActionsTest {
         assertThat(node.submitted).isEmpty();
         assertThat(List.of(passedOver, refusal)).allSatisfy(problem -> {
             assertThat(problem.overQuota().map(OverQuota::quota)).contains(Quota.PERSONAL);
-            assertThat(problem.detail()).contains("the account has used up its allowance for posts", "in 65 hours");
+            assertThat(problem.detail()).contains("the account has used up its allowance for posts", "in 33 hours");
         });
     }
 

@@ -23,7 +23,8 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
     private static final Budget DIVIDED =
             new Budget(1, new Limit(GIB, 0), new Limit(64 * GIB, 6 * GIB), new Limit(32 * GIB, 6 * GIB));
 
-    private static final Limit ACCOUNT_PERSONAL = new Limit(8 * MIB, 128 * KIB);
+    private static final Limit ACCOUNT_PERSONAL = new Limit(4 * MIB, 128 * KIB);
+    private static final Limit ACCOUNT_FAILURES = new Limit(MIB, 32 * KIB);
     private static final Limit ACCOUNT_RESERVE = new Limit(8 * KIB, 64);
     private static final Limit NOTHING = new Limit(0, 0);
 
@@ -65,7 +66,8 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
         return switch (quota) {
             case MEMORY -> new Limit(Math.min(memory.bytes() / 16, MIB), 0);
             case BUSINESS -> new Limit(business.bytes() / 4, business.refillBytesPerHour() / 32);
-            case PERSONAL, FAILURES -> ACCOUNT_PERSONAL;
+            case PERSONAL -> ACCOUNT_PERSONAL;
+            case FAILURES -> ACCOUNT_FAILURES;
             case RESERVE -> ACCOUNT_RESERVE;
         };
     }

@@ -37,6 +37,11 @@ final class Ranges {
 
     /** The number must not be in the set yet. */
     Ranges with(long number) {
+        if (edges.length > 0 && number == end()) {
+            long[] longer = edges.clone(); // By far the commonest case.
+            longer[longer.length - 1]++;
+            return new Ranges(longer);
+        }
         int at = edgesUpTo(number);
         return head(at).join(new long[] {number, number + 1}).join(Arrays.copyOfRange(edges, at, edges.length));
     }
