@@ -10,7 +10,7 @@ export default defineConfig({
   use: { actionTimeout: 60_000, launchOptions: { executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" } },
   projects: [
     { name: "tests", testMatch: "*.test.ts" },
-    { name: "benchmark", testMatch: "benchmark.ts" },
+    { name: "benchmark", testMatch: "*.benchmark.ts" },
     { name: "screenshots", testMatch: "screenshots.ts" },
   ],
 });
