@@ -34,8 +34,6 @@ export function openReceipt(id, receipt, header) {
 export function openRecord(array, number, { summary, leaves, body }, header) {
   demand(sha256(text('commons/state/1'), summary.encoded) === header.stateRoot, 'the summary is of another state');
   const { count, root } = summary[array];
-  if (ruling) leaves.push(leaf(join(fromHex(sha256(ruling.encoded)), DONE)));
-  demand((ruling?.convicted.length ?? 0) === evidence.length, 'the ruling does not follow from the evidence');
   demand(leaves.length === (number < count ? 1 : 0), 'a leaf is missing or left over');
   if (number < count) demandIncluded(leaves[0].record, number, count, leaves[0].path, root);
   const record = number < count ? Reader.whole(leaves[0].record, shapes.records[array]) : null;
@@ -57,6 +55,8 @@ const DONE = Buffer.of(0, 0);
 export function openBody(encoded, header) {
   const { evidence, actions, ruling } = Reader.whole(encoded, shapes.body);
   const leaves = actions.map(({ action, outcome }) => leaf(join(fromHex(sha256(action)), outcome.encoded)));
+  if (ruling) leaves.push(leaf(join(fromHex(sha256(ruling.encoded)), DONE)));
+  demand((ruling?.convicted.length ?? 0) === evidence.length, 'the ruling does not follow from the evidence');
   demand(leaves.length === header.actionCount && rootOf(leaves) === header.actionsRoot, 'the actions are not those of the header');
   return {
     accused: evidence.map(({ accused, event }) => accused ?? event.creator),
