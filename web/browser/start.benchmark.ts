@@ -3,7 +3,7 @@
  * come over HTTP on loopback from a stand-in that runs no consensus. The browser's processor is slowed, its link is not.
  */
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type Browser, type BrowserContext, test } from "@playwright/test";
@@ -18,6 +18,11 @@ const SEATS = 300;
 const VISITS = 5;
 const SLOWDOWN = Number(process.env.SLOWDOWN ?? 4);
 
+/** On a busy machine Chromium slows a page by less than it is asked to, so each visit measures by how much. */
+const BUSY_WORK = `{ const start = performance.now(); let sum = 3n; for (let i = 0; i < 2e5; i++) sum = sum * sum % (2n ** 381n - 1n);
+  performance.now() - start }`;
+const slowdowns: number[] = [];
+
 class StandIn {
   readonly coops: Federation;
   readonly #rosterFrames: Uint8Array[];
@@ -31,6 +36,8 @@ class StandIn {
       response.end(body);
     } else if (pathname.startsWith("/v1/")) {
       response.end(JSON.stringify({ entries: [], rest: Number(searchParams.get("after")) }));
+    } else if (!existsSync(file)) {
+      response.writeHead(404).end();
     } else {
       response.setHeader("content-type", pathname === "/" ? "text/html" : "text/javascript").end(readFileSync(file));
     }
@@ -82,16 +89,20 @@ function newDevice(browser: Browser, node: StandIn): Promise<BrowserContext> {
 }
 
 /** Milliseconds from the start of the navigation until the balance is in the document. */
-async function visit(device: BrowserContext, node: StandIn, stayMillis = 1_000): Promise<number> {
+async function visit(device: BrowserContext, node: StandIn, stayMillis = 2_000): Promise<number> {
   node.advance();
   const page = await device.newPage();
   await page.addInitScript(`window.shown = new Promise((done) => new MutationObserver(() =>
     document.querySelector("[data-testid=balance]")?.textContent.includes("credits") && done(performance.now())
   ).observe(document, { subtree: true, childList: true, characterData: true }))`);
-  await (await device.newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: SLOWDOWN });
+  const control = await device.newCDPSession(page);
+  await control.send("Emulation.setCPUThrottlingRate", { rate: SLOWDOWN });
   await page.goto(node.url);
   const millis = await page.evaluate<number>("window.shown");
   await pause(stayMillis);
+  const slowed = await page.evaluate<number>(BUSY_WORK);
+  await control.send("Emulation.setCPUThrottlingRate", { rate: 1 });
+  slowdowns.push(Math.round((10 * slowed) / (await page.evaluate<number>(BUSY_WORK))) / 10);
   await page.close();
   return Math.round(millis);
 }
@@ -114,6 +125,7 @@ for (const changes of [0, 50]) {
     }
     const sorted = (all: number[]) => all.sort((left, right) => left - right).join(", ");
     console.log(`first visit ever: ${sorted(first)} ms, ${node.reads[0]} bytes; second visit: ${sorted(later)} ms`);
+    console.log(`slowed down in fact by ${sorted(slowdowns.splice(0))}`);
   });
 }
 

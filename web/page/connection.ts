@@ -1,8 +1,21 @@
 import { signal } from "@preact/signals";
-import { Client, MAX_AGE_MILLIS, type Query, type Reading, type Setback, type Trying } from "../src/index.ts";
+import { get, set } from "idb-keyval";
+import {
+  Client,
+  type Learnt,
+  MAX_AGE_MILLIS,
+  pause,
+  type Query,
+  type Reading,
+  type Setback,
+  type Trying,
+} from "../src/index.ts";
 import { Shelf } from "./shelf.ts";
 
 const chosen = new Shelf();
+/** Some browsers never answer for their database. Without it the page is only slower. */
+const RECALL_WAIT_MILLIS = 2_000;
+const SHOW_FIRST_MILLIS = 50;
 
 /** The network that this browser trusts, and how its nodes have been behaving. */
 export class Connection {
@@ -17,6 +30,9 @@ export class Connection {
   /** For whatever is asked again soon anyway: each node gets one try. */
   readonly once: Trying = { patienceMillis: 0, onSetback: (setback) => this.note(setback) };
 
+  #keptRosters = 0;
+  #keeping = Promise.resolve();
+
   constructor(
     readonly network: string,
     readonly nodes: readonly string[],
@@ -25,9 +41,12 @@ export class Connection {
     this.client = new Client({ network, nodes, position: BigInt(this.shelf.get("position") ?? 0) });
   }
 
-  static remembered(): Connection | undefined {
+  static async remembered(): Promise<Connection | undefined> {
     const [network, nodes] = [chosen.get("network"), chosen.get("nodes")];
-    return network && nodes ? new Connection(network, nodes.split(" ")) : undefined;
+    if (!network || !nodes) return undefined;
+    const connection = new Connection(network, nodes.split(" "));
+    await connection.#recallRosters().catch(() => {});
+    return connection;
   }
 
   /** The key and the receipts stay, under their network's id. */
@@ -35,9 +54,25 @@ export class Connection {
     chosen.remove("network");
   }
 
-  remember(): void {
+  async remember(): Promise<void> {
     chosen.set("network", this.network);
     chosen.set("nodes", this.nodes.join(" "));
+    await this.#keeping;
+  }
+
+  async #recallRosters(): Promise<void> {
+    const learnt = await Promise.race([get<Learnt>(this.network), pause(RECALL_WAIT_MILLIS)]);
+    if (learnt) this.client.verifier.recall(learnt);
+    this.#keptRosters = this.client.verifier.knownRosters;
+  }
+
+  /** In a database, since fifty rosters would fill the shelf. It waits a moment, so that the answer is shown first. */
+  async #keepRosters(): Promise<void> {
+    const { verifier } = this.client;
+    if (verifier.knownRosters === this.#keptRosters) return;
+    this.#keptRosters = verifier.knownRosters;
+    const kept = pause(SHOW_FIRST_MILLIS).then(async () => set(this.network, await verifier.learnt()));
+    await Promise.race([kept.catch(() => {}), pause(RECALL_WAIT_MILLIS)]);
   }
 
   async read<T>(query: Query<T>): Promise<Reading<T>> {
@@ -53,6 +88,7 @@ export class Connection {
     const age = Date.now() - Number(readings[0]?.time);
     this.ageMillis.value = Math.abs(age) > MAX_AGE_MILLIS ? age : undefined;
     this.keepPosition();
+    this.#keeping = this.#keeping.then(() => this.#keepRosters());
     return readings;
   }
 

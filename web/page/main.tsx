@@ -1,6 +1,7 @@
 import { signal } from "@preact/signals";
 import { type ComponentChildren, render } from "preact";
 import { useMemo } from "preact/hooks";
+import { favourQuickStart } from "../src/index.ts";
 import { Connection } from "./connection.ts";
 import { Keyring } from "./keyring.ts";
 import { Focused, POLL_MILLIS, useEvery } from "./parts.tsx";
@@ -102,5 +103,7 @@ function Unconnected() {
   return <Frame>{route().tab === "check" ? <Check /> : <Connect />}</Frame>;
 }
 
-const remembered = Connection.remembered();
-render(remembered ? <Connected connection={remembered} /> : <Unconnected />, document.body);
+favourQuickStart();
+Connection.remembered().then((remembered) =>
+  render(remembered ? <Connected connection={remembered} /> : <Unconnected />, document.body),
+);

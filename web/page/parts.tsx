@@ -7,14 +7,33 @@ import { complaint } from "./words.ts";
 
 export const POLL_MILLIS = 1_500;
 
-/** Repeats a look while the view is on screen, one at a time. A look that fails shows as the connection's trouble. */
-export function useEvery(millis: number, look: () => Promise<unknown>, restartOn: unknown[] = []): void {
+let touchedAt = performance.now();
+for (const sign of ["pointerdown", "keydown", "focus", "visibilitychange", "online"]) {
+  addEventListener(sign, () => {
+    touchedAt = performance.now();
+  });
+}
+
+/**
+ * Repeats a look while the view is on screen, one at a time. A look that fails shows as the connection's trouble.
+ *
+ * Most open pages are being looked at by nobody, and every look costs a node. So once the member has not touched the page for
+ * `steadyMillis`, it waits half as long as it has been left alone: 15 looks in the first ten minutes, and 12 in the day after.
+ */
+export function useEvery(
+  millis: number,
+  look: () => Promise<unknown>,
+  restartOn: unknown[] = [],
+  steadyMillis = 0,
+): void {
   useEffect(() => {
     let isShown = true;
     (async () => {
-      while (isShown) {
-        if (!document.hidden) await look().catch(() => {});
-        await pause(millis);
+      for (let lookedAt = -Infinity; isShown; await pause(millis)) {
+        const aloneMillis = lookedAt - touchedAt - steadyMillis;
+        if (document.hidden || performance.now() - lookedAt < aloneMillis / 2) continue;
+        await look().catch(() => {});
+        lookedAt = performance.now();
       }
     })();
     return () => {

@@ -11,7 +11,8 @@ import {
   type Verdict,
 } from "../src/index.ts";
 
-export const figure = (number: bigint | number) => number.toLocaleString("en");
+// Not toLocaleString, whose first call costs a slow phone a tenth of a second.
+export const figure = (number: bigint | number) => String(number).replace(/(?<!\.\d*)\B(?=(\d{3})+(?!\d))/g, ",");
 export const counted = (number: bigint | number, thing: string) =>
   `${figure(number)} ${thing}${Number(number) === 1 ? "" : "s"}`;
 export const credits = (amount: bigint) => counted(amount, "credit");

@@ -59,7 +59,8 @@ export type EpochChange = Decoded<typeof EpochChange>;
 export const Anchor = record({ header: Header, certificate: optional(Certificate) });
 export type Anchor = Decoded<typeof Anchor>;
 
-export const networkId = (genesis: Genesis) => labelledHash("commons/genesis/1", Genesis.encode(genesis));
+export const networkIdOfEncoded = (genesis: Uint8Array) => labelledHash("commons/genesis/1", genesis);
+export const networkId = (genesis: Genesis) => networkIdOfEncoded(Genesis.encode(genesis));
 export const rosterHash = (roster: Roster) => labelledHash("commons/roster/1", Roster.encode(roster));
 export const blockHash = (network: Uint8Array, header: Header) =>
   labelledHash("commons/block/1", network, Header.encode(header));

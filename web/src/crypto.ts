@@ -2,7 +2,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concat, equal, fixed, fromHex, list, text, toHex } from "./wire.ts";
+import { concat, equal, fixed, fromHex, list, Malformed, text, toHex } from "./wire.ts";
 
 export const Hash = fixed(32);
 export const Key = fixed(32);
@@ -90,30 +90,56 @@ export class SigningKey {
 }
 
 export const BLS_CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const KEYS_BETWEEN_PAUSES = 16;
-const { G2, shortSignatures } = bls12_381;
+const KEYS_BETWEEN_PAUSES = 8;
+const { G2, fields, shortSignatures } = bls12_381;
+const { Fp, Fp2 } = fields;
 
-/** The nodes' block keys. Unpacking one takes milliseconds, so each is unpacked once, for all epochs. */
+/** For a program that signs and checks only a few times: @noble's tables of multiples cost it more than they save. */
+export function favourQuickStart(): void {
+  for (const base of [ed25519.Point.BASE, G2.Point.BASE]) base.precompute(1);
+}
+
+/** The half of a block key that its 96 bytes leave out, by that key in hexadecimal. */
+export type Ordinates = Map<string, { readonly c0: bigint; readonly c1: bigint }>;
+
+/**
+ * The nodes' block keys. Unpacking one takes a square root, which is most of what a first answer costs, so it is done only
+ * when the key first signs, and what it gave can be kept for the next run. Whether a key is in the subgroup is not checked:
+ * like its proof of possession, the network did that before seating it.
+ */
 export class BlockKeys {
+  /** Never believed: each is held against the roster's own bytes before it is used. */
+  readonly ordinates: Ordinates = new Map();
   readonly #points = new Map<string, typeof G2.Point.BASE>();
 
   /** Unpacks keys ahead of their use, with pauses in which a page can respond. */
-  async load(keys: readonly Uint8Array[]): Promise<void> {
-    for (const key of keys.filter((each) => !this.#points.has(toHex(each)))) {
+  async unpack(keys: readonly Uint8Array[]): Promise<void> {
+    for (const key of keys.filter((each) => !this.ordinates.has(toHex(each)))) {
       this.#point(key);
-      if (this.#points.size % KEYS_BETWEEN_PAUSES === 0) await new Promise((resume) => setTimeout(resume));
+      if (this.ordinates.size % KEYS_BETWEEN_PAUSES === 0) await new Promise((resume) => setTimeout(resume));
     }
   }
 
-  /** Adding keys up is safe only because the network checked each one's proof of possession before seating it. */
   signed(keys: readonly Uint8Array[], message: Uint8Array, signature: Uint8Array): boolean {
     const sum = keys.reduce((total, key) => total.add(this.#point(key)), G2.Point.ZERO);
     return !sum.is0() && shortSignatures.verify(signature, shortSignatures.hash(message, BLS_CIPHERSUITE), sum);
   }
 
+  /** A key is x's two halves, under three flags: compressed, not the identity, and which of the two y it has. */
   #point(key: Uint8Array) {
-    const point = this.#points.get(toHex(key)) ?? G2.Point.fromBytes(key);
-    this.#points.set(toHex(key), point);
+    const name = toHex(key);
+    const known = this.#points.get(name);
+    if (known) return known;
+    const flags = Number(key[0]) >> 5;
+    if (flags !== 0b100 && flags !== 0b101) throw new Malformed("a block key is not a compressed point");
+    const x = { c1: BigInt.asUintN(Fp.BITS, BigInt(`0x${name.slice(0, 96)}`)), c0: BigInt(`0x${name.slice(96)}`) };
+    const square = Fp2.add(Fp2.mul(Fp2.sqr(x), x), G2.Point.CURVE().b);
+    const kept = this.ordinates.get(name);
+    const root = kept && Fp2.isValid(kept) && Fp2.eql(Fp2.sqr(kept), square) ? kept : Fp2.sqrt(square);
+    const isLarger = 2n * (root.c1 || root.c0) > Fp.ORDER;
+    const point = G2.Point.fromAffine({ x, y: isLarger === (flags === 0b101) ? root : Fp2.neg(root) });
+    this.ordinates.set(name, root);
+    this.#points.set(name, point);
     return point;
   }
 }

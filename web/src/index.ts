@@ -12,7 +12,7 @@ export {
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
-export { SigningKey } from "./crypto.ts";
+export { favourQuickStart, SigningKey } from "./crypto.ts";
 export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";
 export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
@@ -25,5 +25,5 @@ export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt,
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export { type Check, Unproved } from "./unproved.ts";
-export { Verifier } from "./verifier.ts";
+export { type Learnt, Verifier } from "./verifier.ts";
 export { decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

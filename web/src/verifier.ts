@@ -3,17 +3,18 @@ import {
   type Anchor,
   blockHash,
   CertifiedHeader,
-  type EpochChange,
-  type Genesis,
+  EpochChange,
+  Genesis,
   genesisHeader,
   Header,
   networkId,
+  networkIdOfEncoded,
   type Roster,
   rosterHash,
   signerIndices,
   supermajority,
 } from "./blocks.ts";
-import { BlockKeys, hash, included } from "./crypto.ts";
+import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
 import { prove } from "./unproved.ts";
@@ -21,10 +22,18 @@ import { concat, decode, equal, fromHex, toHex } from "./wire.ts";
 
 const MAX_REMEMBERED_HEADERS = 1024;
 
+/** What a verifier has learnt, in a form that IndexedDB or `v8.serialize` can keep. */
+export interface Learnt {
+  readonly genesis: Uint8Array;
+  readonly changes: readonly Uint8Array[];
+  readonly ordinates: Ordinates;
+}
+
 /** Starts from the network id alone, and believes only what follows from it. It never touches the network. */
 export class Verifier {
   #genesis: Genesis | undefined;
-  readonly #changes: EpochChange[] = [];
+  /** Those of an earlier run stay encoded until they are needed, which most never are. */
+  #changes: (EpochChange | Uint8Array)[] = [];
   readonly #keys = new BlockKeys();
   /** By header and certificate together, so that a spoiled certificate cannot ride on a good one. */
   readonly #checked = new Set<string>();
@@ -40,8 +49,27 @@ export class Verifier {
     return this.#genesis ? this.#changes.length + 1 : 0;
   }
 
+  /** For `recall`. It first unpacks those of the newest roster's keys that have not signed yet. */
+  async learnt(): Promise<Learnt> {
+    await this.#keys.unpack(this.roster(BigInt(this.#changes.length)).seats.map((seat) => seat.blockKey));
+    const changes = this.#changes.map((each) => (each instanceof Uint8Array ? each : EpochChange.encode(each)));
+    return { genesis: Genesis.encode(this.#genesis as Genesis), changes, ordinates: this.#keys.ordinates };
+  }
+
+  /**
+   * Takes up where an earlier run left off, before anything else is learnt. The signatures on the changes of roster are not
+   * checked again, so keep `learnt` only where you keep the network id. If it is found damaged, nothing is taken from it.
+   */
+  recall({ genesis, changes, ordinates }: Learnt): void {
+    prove(equal(networkIdOfEncoded(genesis), this.network), "network", "it belongs to another network");
+    const newest = changes.slice(-1).map(decodeChange);
+    this.#genesis = decode(Genesis, genesis);
+    this.#changes = [...changes.slice(0, -1), ...newest];
+    for (const [key, ordinate] of ordinates) this.#keys.ordinates.set(key, ordinate);
+  }
+
   roster(epoch: bigint): Roster {
-    const roster = epoch === 0n ? this.#genesis?.roster : this.#changes[Number(epoch) - 1]?.next;
+    const roster = epoch === 0n ? this.#genesis?.roster : this.#change(Number(epoch) - 1)?.next;
     prove(roster, "roster", `nothing shows who the nodes of epoch ${epoch} are`);
     return roster;
   }
@@ -49,23 +77,21 @@ export class Verifier {
   async learnGenesis(genesis: Genesis): Promise<void> {
     prove(equal(networkId(genesis), this.network), "network", "it belongs to another network");
     this.#genesis = genesis;
-    await this.#loadKeys(genesis.roster);
   }
 
   async learnEpoch(change: EpochChange): Promise<void> {
-    const { epoch, nextRoster } = change.last.header;
     this.checkHeader(change.last);
-    const follows = nextRoster && equal(nextRoster, rosterHash(change.next)) && change.next.epoch === epoch + 1n;
-    prove(follows, "roster", "a new list of nodes is not the one that the old nodes signed");
+    checkFollows(change);
     // The header held, so every earlier change is known already.
-    this.#changes[Number(epoch)] ??= change;
-    await this.#loadKeys(change.next);
+    this.#changes[Number(change.last.header.epoch)] ??= change;
+    // A long chain takes seconds, and a page must be able to respond meanwhile.
+    await new Promise((resume) => setTimeout(resume));
   }
 
   checkHeader(certified: CertifiedHeader): void {
     const { header, certificate } = certified;
     const { seats } = this.roster(header.epoch);
-    const end = this.#changes[Number(header.epoch)]?.last.header;
+    const end = this.#change(Number(header.epoch))?.last.header;
     prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
     const name = toHex(CertifiedHeader.encode(certified));
     if (this.#checked.has(name)) return;
@@ -128,7 +154,8 @@ export class Verifier {
 
   receiptFile(entry: AnyEntry): Uint8Array {
     this.checkEntry(entry);
-    const changes = this.#changes.slice(0, Number(entry.receipt.block.header.epoch));
+    const length = Number(entry.receipt.block.header.epoch);
+    const changes = Array.from({ length }, (_, at) => this.#change(at) as EpochChange);
     return ReceiptFile.encode({
       label: RECEIPT_FILE_LABEL,
       genesis: this.#genesis as Genesis,
@@ -137,7 +164,21 @@ export class Verifier {
     });
   }
 
-  #loadKeys(roster: Roster): Promise<void> {
-    return this.#keys.load(roster.seats.map((seat) => seat.blockKey));
+  #change(index: number): EpochChange | undefined {
+    const held = this.#changes[index];
+    if (!(held instanceof Uint8Array)) return held;
+    this.#changes[index] = decodeChange(held);
+    return this.#changes[index];
   }
+}
+
+function decodeChange(encoded: Uint8Array): EpochChange {
+  const change = decode(EpochChange, encoded);
+  checkFollows(change);
+  return change;
+}
+
+function checkFollows({ last: { header }, next }: EpochChange): void {
+  const follows = header.nextRoster && equal(header.nextRoster, rosterHash(next)) && next.epoch === header.epoch + 1n;
+  prove(follows, "roster", "a new list of nodes is not the one that the old nodes signed");
 }

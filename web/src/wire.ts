@@ -21,7 +21,7 @@ export class Reader {
   take(count: number): Uint8Array {
     require(count <= this.remaining, "it ends too soon");
     this.#offset += count;
-    return Uint8Array.from(this.bytes.subarray(this.#offset - count, this.#offset));
+    return new Uint8Array(this.bytes.subarray(this.#offset - count, this.#offset));
   }
 }
 

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, afterEach, mock, test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import type { Anchor } from "../src/blocks.ts";
 import { included } from "../src/crypto.ts";
 import { Frame, type Reply } from "../src/frames.ts";
@@ -14,6 +15,7 @@ import {
   actionId,
   Client,
   feed,
+  type Learnt,
   Member,
   NoAnswer,
   queries,
@@ -206,6 +208,37 @@ test("no changed byte of a receipt file goes unnoticed", async () => {
   for (const at of upTo(file.length)) {
     await assert.rejects(verifier.checkReceiptFile(file.with(at, (file[at] ?? 0) ^ 1)), `byte ${at}`);
   }
+});
+
+test("a verifier takes up what it learnt, and no stored point counts unless it is the roster's own", async () => {
+  const next = rosterOf(1n, [0, 1, 2, 9]);
+  const earlier = new Verifier(coops.network);
+  await earlier.learnGenesis(coops.genesis);
+  await earlier.learnEpoch(coops.handOver(next));
+  const receipt = coops.receipt(open, done, { roster: next });
+  earlier.checkReceipt(open, receipt);
+  const learnt = structuredClone(await earlier.learnt());
+  const recalling = (changed: Partial<Learnt>) => {
+    const verifier = new Verifier(coops.network);
+    verifier.recall({ ...learnt, ...changed });
+    return verifier;
+  };
+  assert.deepEqual(
+    recalling({}).receiptFile({ action: open, receipt }),
+    earlier.receiptFile({ action: open, receipt }),
+  );
+
+  // The other root gives the key's negative, whose signatures are as easily made by whoever has the true ones.
+  const { Fp2 } = bls12_381.fields;
+  const negated = bls12_381.G1.Point.fromBytes(receipt.block.certificate.signature).negate().toBytes();
+  const forged = { ...receipt.block, certificate: { ...receipt.block.certificate, signature: negated } };
+  for (const swap of [Fp2.neg.bind(Fp2), () => bls12_381.G2.Point.BASE.y, () => ({ c0: -1n, c1: 0n })]) {
+    const verifier = recalling({ ordinates: new Map([...learnt.ordinates].map(([key, y]) => [key, swap(y)])) });
+    assert.throws(() => verifier.checkHeader(forged), /signature/);
+    verifier.checkReceipt(open, receipt);
+  }
+  assert.throws(() => recalling({ changes: learnt.changes.map((each) => each.with(-1, 0x31)) }), /not the one/);
+  assert.throws(() => recalling({ genesis: learnt.genesis.with(1, 0x31) }), /another network/);
 });
 
 test("a path fits its own leaf and no other place, in trees of every shape", () => {

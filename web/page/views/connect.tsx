@@ -32,7 +32,7 @@ export async function connectTo(network: string, nodes: string): Promise<void> {
       .map(nodeAddress),
   );
   await connection.read(queries.account(0n));
-  connection.remember();
+  await connection.remember();
   location.reload();
 }
 

@@ -6,6 +6,8 @@ import { counted, figure, hostOf, when } from "../words.ts";
 import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
 
 const REFRESH_MILLIS = 1_000;
+/** This view is watched without being touched. */
+const WATCHED_MILLIS = 60_000;
 const SAMPLES_AVERAGED = 10;
 const LAGGING_ROUNDS = 5;
 
@@ -19,16 +21,21 @@ export function Network({ connection }: { connection: Connection }) {
   const samples = useSignal<readonly Sample[]>([]);
   const firstSeat = useSignal(0);
   const isPaused = useSignal(false);
-  useEvery(REFRESH_MILLIS, async () => {
-    if (isPaused.value) return;
-    const reading = await connection.read(queries.governance());
-    const sample = await connection.client.nodes.run(async (link, attempt) => {
-      const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, attempt));
-      return { node: link.address, graph, reading };
-    }, connection.once);
-    if (!isPaused.value)
-      samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
-  });
+  useEvery(
+    REFRESH_MILLIS,
+    async () => {
+      if (isPaused.value) return;
+      const reading = await connection.read(queries.governance());
+      const sample = await connection.client.nodes.run(async (link, attempt) => {
+        const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, attempt));
+        return { node: link.address, graph, reading };
+      }, connection.once);
+      if (!isPaused.value)
+        samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
+    },
+    [],
+    WATCHED_MILLIS,
+  );
 
   const [oldest, newest] = [samples.value[0], samples.value.at(-1)];
   const governance = newest?.reading.value;
