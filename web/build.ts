@@ -1,12 +1,13 @@
 /**
- * Bundles page/ into one HTML file among the node's resources. The file is committed, so that building a node needs no
- * JavaScript tools; with --check, this only fails if it is out of date.
+ * Bundles page/ into two static files among the node's resources: the page, and the worker that keeps it on a device. The
+ * same sources and lock file always give the same bytes. They are committed, so that building a node needs no JavaScript
+ * tools; with --check, this only fails if they are out of date.
  */
 import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { buildSync } from "esbuild";
 
-const TARGET = "../node/src/main/resources/coop/tidewater/node/api/index.html";
+const TARGET = "../node/src/main/resources/coop/tidewater/node/api/";
 
 function bundle(entry: string): string {
   const target = ["chrome111", "firefox115", "safari16.4"];
@@ -14,11 +15,11 @@ function bundle(entry: string): string {
   return outputFiles.map((file) => file.text).join("");
 }
 
-const digest = (source: string) => `'sha256-${createHash("sha256").update(source).digest("base64")}'`;
+const digest = (source: string) => `sha256-${createHash("sha256").update(source).digest("base64")}`;
 const script = bundle("page/main.tsx");
 const style = bundle("page/style.css");
 // Only this script and this style may run, so even markup that slipped through could do nothing.
-const policy = `default-src 'none'; script-src ${digest(script)}; style-src ${digest(style)}; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
+const policy = `default-src 'none'; script-src '${digest(script)}'; style-src '${digest(style)}'; worker-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
 
 const parts: Record<string, string> = {
   policy,
@@ -27,9 +28,13 @@ const parts: Record<string, string> = {
 };
 const page = readFileSync("page/index.html", "utf8").replace(/<!--(\w+)-->/g, (_, name) => parts[name] ?? "");
 
-if (!process.argv.includes("--check")) {
-  writeFileSync(TARGET, page);
-} else if (readFileSync(TARGET, "utf8") !== page) {
-  console.error(`${TARGET} is out of date. Run "npm run build" in web/, and commit it.`);
-  process.exit(1);
+const worker = readFileSync("page/worker.js", "utf8").replace("<!--hash-->", digest(page));
+
+for (const [name, contents] of Object.entries({ "index.html": page, "worker.js": worker })) {
+  if (!process.argv.includes("--check")) {
+    writeFileSync(TARGET + name, contents);
+  } else if (readFileSync(TARGET + name, "utf8") !== contents) {
+    console.error(`${TARGET}${name} is out of date. Run "npm run build" in web/, and commit it.`);
+    process.exit(1);
+  }
 }

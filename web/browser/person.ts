@@ -22,7 +22,7 @@ export class Person {
     page.on("pageerror", (error) => expect.soft(error).toBeUndefined());
     const person = new Person(page);
     await page.goto(from ?? String(network.urls[0]));
-    if (from) await page.getByLabel("Network id").fill(network.id);
+    if (from?.startsWith("file:")) await page.getByLabel("Network id").fill(network.id);
     if (nodes) await page.getByLabel("Nodes to ask").fill(nodes.join("\n"));
     await expect(page.getByLabel("Network id")).toHaveValue(network.id);
     await person.press("Continue");

@@ -16,7 +16,9 @@ export interface Conduct {
 export class Relay {
   conduct: Conduct = {};
   readonly forged: Reply["kind"][] = [];
+  readonly requests: string[] = [];
   readonly #server = createServer((request, response) => {
+    this.requests.push(`${request.method} ${request.url}`);
     this.#pass(request, response).catch(() => response.destroy());
   }).unref();
 

@@ -103,7 +103,13 @@ function Unconnected() {
   return <Frame>{route().tab === "check" ? <Check /> : <Connect />}</Frame>;
 }
 
-favourQuickStart();
-Connection.remembered().then((remembered) =>
-  render(remembered ? <Connected connection={remembered} /> : <Unconnected />, document.body),
-);
+async function start(): Promise<void> {
+  favourQuickStart();
+  const remembered = await Connection.remembered();
+  render(remembered ? <Connected connection={remembered} /> : <Unconnected />, document.body);
+  // Browsers allow it only over HTTPS and on localhost. A page on the member's own disk needs none.
+  navigator.serviceWorker?.register("worker.js").catch(() => {});
+}
+
+// Inside another site's frame, a member could be tricked into pressing "Pay now". Not every host forbids that by a header.
+if (window.top === window.self) start();

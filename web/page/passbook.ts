@@ -25,11 +25,18 @@ export class Passbook {
   /** Payments up to this position may be missing. */
   readonly unsearchedThrough = signal(0n);
 
+  /** The position up to which the account has been looked at, in this visit or an earlier one, and its activity then. */
+  #covered: string[];
+
   constructor(
     private readonly connection: Connection,
     private readonly account: bigint,
     private readonly shelf: Shelf,
+    private readonly marks: Shelf,
   ) {
+    this.unsearchedThrough.value = BigInt(marks.get("unsearched") ?? 0);
+    this.unsearchedThrough.subscribe((position) => marks.set("unsearched", String(position)));
+    this.#covered = marks.get("covered")?.split(" ") ?? [];
     this.payments.value = newestFirst(shelf.values().map((hex) => decode(AnyEntry, fromHex(hex))));
   }
 
@@ -39,8 +46,13 @@ export class Passbook {
     if (before && now.position < before.position) return;
     this.reading.value = now;
     // Searching costs the node much more than a read does, so it waits until the account has changed.
-    if (!before || activityOf(before.value) !== activityOf(now.value))
-      await this.#search(before?.position ?? 0n, now.position);
+    const [position = "0", activity] = this.#covered;
+    const covered = [String(now.position), activityOf(now.value)];
+    this.#covered = covered;
+    if (activity !== covered[1]) {
+      await this.#search(BigInt(position), now.position);
+      this.marks.set("covered", covered.join(" "));
+    }
   }
 
   async searchEarlier(): Promise<void> {

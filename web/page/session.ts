@@ -16,7 +16,7 @@ export class Session {
     shelf: Shelf,
   ) {
     const member = new Member(connection.client, account, key);
-    this.passbook = new Passbook(connection, account, shelf.within("payments"));
+    this.passbook = new Passbook(connection, account, shelf.within("payments"), shelf.within("searched"));
     this.outbox = new Outbox(connection, member, shelf.within("outbox"), (entry) => {
       this.passbook.add(entry);
       this.passbook.refresh().catch(() => {});

@@ -11,11 +11,12 @@ interface Offer {
   readonly nodes?: string;
 }
 
-/** What the node that served this page says of itself. It fills the form in, and the member decides. */
+/** What the page's host suggests, be it a node or any web server. It fills the form in, and the member decides. */
 async function offerOfHost(): Promise<Offer> {
   const response = await fetch("v1/nodes", { signal: AbortSignal.timeout(OFFER_WAIT_MILLIS) });
-  const { network, nodes } = await response.json();
-  return { network, nodes: [...new Set([new URL(".", location.href).href, ...nodes].map(nodeAddress))].join("\n") };
+  const { network, nodes, hostIsNode = true } = await response.json();
+  const own = hostIsNode ? [new URL(".", location.href).href] : [];
+  return { network, nodes: [...new Set([...own, ...nodes].map(nodeAddress))].join("\n") };
 }
 
 export function NodesField({ initial }: { initial: string | undefined }) {

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             StatusCommand.class,
             DoctorCommand.class,
+            PageCommands.class,
             AuditCommand.class,
             FoundingCommands.class,
             RosterCommands.class,

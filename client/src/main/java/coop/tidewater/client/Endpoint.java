@@ -93,7 +93,7 @@ public record Endpoint(String host, int port, Optional<SSLContext> tls) {
         return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 
-    URI uri(String path) {
+    public URI uri(String path) {
         return URI.create((tls.isPresent() ? "https://" : "http://") + authority() + path);
     }
 

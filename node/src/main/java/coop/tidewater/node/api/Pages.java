@@ -33,7 +33,8 @@ final class Pages {
     FullHttpResponse get(Target target) {
         try {
             return switch (target.path()) {
-                case "/" -> resource("index.html", "text/html; charset=utf-8");
+                case "/" -> Http.whole(200, "text/html; charset=utf-8", PageBundle.Part.PAGE.contents());
+                case "/worker.js" -> Http.whole(200, "text/javascript", PageBundle.Part.WORKER.contents());
                 case "/openapi.json" -> resource("openapi.json", Http.JSON);
                 case "/metrics" -> metrics();
                 case "/health" -> okUnless(host.status(), NodeStatus.Phase.HALTED::equals);
