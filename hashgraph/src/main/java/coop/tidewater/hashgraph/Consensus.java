@@ -27,15 +27,16 @@ final class Consensus {
         this.verifier = verifier;
     }
 
-    /** Takes in an event that was just added. Only a witness votes, so only a witness can decide a round. */
+    /** Takes in an event that was just added. A witness may decide a round, and any event may let the node count early. */
     void hear(Vertex vertex) {
         noteStronglySeen(vertex);
-        if (vertex.event().slot().isWitness()) {
-            if (election != null) {
-                election.hear(vertex);
-            }
-            decideRounds();
+        if (election != null && vertex.event().slot().isWitness()) {
+            election.hear(vertex);
         }
+        if (rules.decidesEarly()) {
+            noteEndorsements(vertex);
+        }
+        decideRounds();
     }
 
     /**
@@ -84,9 +85,27 @@ final class Consensus {
         }
     }
 
+    /** Only a signed event counts. What this node would endorse next does not: it may yet endorse another fork. */
+    private void noteEndorsements(Vertex endorser) {
+        long own = endorser.event().round();
+        for (long round = Math.max(own - 1, electionRound + 1); round <= own; round++) {
+            Witnesses endorsed = endorser.view().outlook().of(round).endorsed();
+            rounds.get(round).endorsements().add(endorser.event().creator(), endorsed, supermajority);
+            if (election != null) {
+                election.countEarly(round);
+            }
+        }
+    }
+
+    private boolean canCountFirstVotes() {
+        return electionRound + 2 < rounds.end()
+                || (electionRound + 1 < rounds.end()
+                        && rounds.get(electionRound + 1).endorsements().ofSupermajority(supermajority) != null);
+    }
+
     /** Rounds are ordered in turn, so one election at a time is enough. */
     private void decideRounds() {
-        while (electionRound + 2 < rounds.end()) {
+        while (canCountFirstVotes()) {
             if (election == null) {
                 election = new Election(electionRound, rounds, supermajority, rules, verifier);
             }
@@ -107,6 +126,7 @@ final class Consensus {
         if (electionRound > certifiedRound) {
             ordered.add(round);
             coinFlips += decided.coinFlips();
+            rounds.get(electionRound).setDecidedLate(decided.isLate());
             if (electionRound >= rules.depth()) {
                 staleEvents += rounds.get(cut).unordered().size();
             }

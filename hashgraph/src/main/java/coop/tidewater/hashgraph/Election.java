@@ -14,8 +14,8 @@ import java.util.TreeMap;
 /**
  * Which witnesses of one round are famous: the paper's {@code decideFame}. Each voter is heard once.
  *
- * <p>It opens when a witness two rounds later is held. A candidate that arrives after that is no ancestor of that
- * witness, which therefore counts a supermajority against it. So latecomers are not famous, and need no entry.
+ * <p>It opens when a supermajority of first votes can be counted. A candidate that arrives after that is no ancestor of
+ * those voters, so the count is a supermajority against it. So latecomers are not famous, and need no entry.
  */
 final class Election {
     private final long round;
@@ -33,6 +33,7 @@ final class Election {
     private final Ballots entered = new Ballots();
 
     private int coinFlips;
+    private boolean isLate;
 
     private record Candidate(Vertex witness, int creator, int forkNumber, Ballots yes) {}
 
@@ -79,6 +80,9 @@ final class Election {
         for (long later = round + 2; later < rounds.end(); later++) {
             rounds.get(later).witnesses().forEach(this::hear);
         }
+        for (long later = round + 1; later < rounds.end(); later++) {
+            countEarly(later);
+        }
     }
 
     /** Lets a witness decide what it can. The witnesses that it descends from must have been heard. */
@@ -87,18 +91,43 @@ final class Election {
         if (distance < 2 || isDecided()) {
             return;
         }
-        Voter voter = Voter.of(witness);
-        BitSet seen = voter.stronglySeen().creators();
-        Invariant.H2.check(seen.cardinality() >= supermajority, witness);
-        enterVotes(distance - 1, seen);
+        Witnesses seen = Voter.of(witness).stronglySeen();
+        Invariant.H2.check(seen.size() >= supermajority, witness);
+        count(seen, distance);
+    }
+
+    /**
+     * Counts a round's votes as would a witness of the next that strongly saw every witness which a supermajority has
+     * endorsed. No fork of those can ever be strongly seen, so what that count decides binds all real witnesses too.
+     */
+    void countEarly(long votingRound) {
+        if (votingRound <= round || isDecided()) {
+            return;
+        }
+        Round held = rounds.get(votingRound);
+        Witnesses endorsed = held.endorsements().ofSupermajority(supermajority);
+        if (endorsed != null) {
+            Invariant.H1.check(held.stronglySeen().agreesWith(endorsed), votingRound);
+            held.stronglySeen().fillFrom(endorsed);
+            count(endorsed, (int) (votingRound + 1 - round));
+        }
+    }
+
+    private void count(Witnesses seen, int distance) {
+        enterVotes(distance - 1, seen.creators());
         // Only where every witness of the round follows its majority does a supermajority bind them all.
         if (!rules.isCoinRound(distance) && !rules.isDrawRound(distance)) {
-            undecided.removeIf(candidate -> decides(voter, distance, candidate));
+            undecided.removeIf(candidate -> decides(seen, distance, candidate));
         }
     }
 
     int coinFlips() {
         return coinFlips;
+    }
+
+    /** Whether a verdict took more than the first votes. */
+    boolean isLate() {
+        return isLate;
     }
 
     boolean isDecided() {
@@ -154,7 +183,7 @@ final class Election {
         if (distance == 1) {
             return voter.endorsed().contains(candidate.creator(), candidate.forkNumber());
         }
-        Tally tally = tally(voter, distance, candidate);
+        Tally tally = tally(voter.stronglySeen(), distance, candidate);
         if (rules.isCoinRound(distance) && !tally.reaches(supermajority)) {
             coinFlips++;
             return coin(voter.event());
@@ -166,19 +195,20 @@ final class Election {
      * Every other witness of the voter's round strongly sees more of a supermajority than of the rest. So all vote as
      * it does, and so does every later round.
      */
-    private boolean decides(Voter voter, int distance, Candidate candidate) {
-        Tally tally = tally(voter, distance, candidate);
+    private boolean decides(Witnesses seen, int distance, Candidate candidate) {
+        Tally tally = tally(seen, distance, candidate);
         if (!tally.reaches(supermajority)) {
             return false;
         }
+        isLate |= distance > 2;
         if (tally.majority()) {
             famous.add(candidate.witness());
         }
         return true;
     }
 
-    private Tally tally(Voter voter, int distance, Candidate candidate) {
-        BitSet votes = voter.stronglySeen().creators();
+    private Tally tally(Witnesses seen, int distance, Candidate candidate) {
+        BitSet votes = seen.creators();
         int all = votes.cardinality();
         votes.and(candidate.yes().at(distance - 1));
         int yes = votes.cardinality();

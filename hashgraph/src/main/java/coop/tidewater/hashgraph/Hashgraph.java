@@ -124,6 +124,12 @@ public final class Hashgraph {
         return consensus.coinFlips();
     }
 
+    /** Whether a held round that was ordered here had a split vote, and so took at least a round longer. */
+    public boolean wasDecidedLate(long round) {
+        Round held = rounds.find(round);
+        return held != null && held.wasDecidedLate();
+    }
+
     /** How many held events the cut has passed unordered. */
     public long staleEvents() {
         return consensus.staleEvents();

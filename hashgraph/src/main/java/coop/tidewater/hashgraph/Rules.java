@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
  * @param depth how many rounds below itself a round can still order; an event left further behind is stale
  * @param coinPeriod every voting round whose distance from the candidate is a multiple of this is a coin round
  * @param draws a voting round is a draw round if that division leaves one of these remainders
+ * @param decidesEarly whether a node counts votes before a witness has; it changes when a round is decided, never how
  */
-public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges) {
+public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges, boolean decidesEarly) {
     /** Goes up whenever the same graph could be ordered differently. */
     public static final int VERSION = 3;
 
@@ -38,9 +39,9 @@ public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges
         draws = Set.copyOf(draws);
     }
 
-    /** Without draws, as in the paper. */
+    /** Without draws or early decisions, as in the paper. */
     public Rules(int depth, int coinPeriod, Judges judges) {
-        this(depth, coinPeriod, Set.of(), judges);
+        this(depth, coinPeriod, Set.of(), judges, false);
     }
 
     /**
@@ -49,19 +50,23 @@ public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges
      */
     public static Rules standard(int rosterSize) {
         int depth = Math.clamp(DEPTH_TIMES_SEATS / rosterSize, MIN_STANDARD_DEPTH, MAX_STANDARD_DEPTH);
-        return new Rules(depth, STANDARD_COIN_PERIOD, STANDARD_DRAWS, Judges.ANY);
+        return new Rules(depth, STANDARD_COIN_PERIOD, STANDARD_DRAWS, Judges.ANY, true);
     }
 
     public Rules withDepth(int other) {
-        return new Rules(other, coinPeriod, draws, judges);
+        return new Rules(other, coinPeriod, draws, judges, decidesEarly);
     }
 
     public Rules withJudges(Judges other) {
-        return new Rules(depth, coinPeriod, draws, other);
+        return new Rules(depth, coinPeriod, draws, other, decidesEarly);
     }
 
     public Rules withDraws(Set<Integer> other) {
-        return new Rules(depth, coinPeriod, other, judges);
+        return new Rules(depth, coinPeriod, other, judges, decidesEarly);
+    }
+
+    public Rules withEarlyDecisions(boolean early) {
+        return new Rules(depth, coinPeriod, draws, judges, early);
     }
 
     /** As many draws as fit: at every third remainder, so that each has two rounds in which to decide. */

@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * events. Each liar runs two nodes under one name, and also backdates, declares false rounds, names parents that do not
  * exist, and plants junk at one node's floor. A round counts as certified once any one node has ordered it.
  *
- * <p>It checks that all nodes order alike and, if asked, that each answer of each node is the {@link Twin}'s.
+ * <p>Half of the nodes decide early. It checks that all nodes order alike and, if asked, that each answer of each node is the {@link Twin}'s.
  */
 final class Network {
     enum Seen {
@@ -38,7 +38,8 @@ final class Network {
         STALE_EVENT,
         COIN_FLIP,
         DRAW_WON_BY_TICKET,
-        DRAW_WON_BY_DEFAULT
+        DRAW_WON_BY_DEFAULT,
+        EARLY_VERDICT_CONFIRMED
     }
 
     private static final int MIN_ROUNDS = 3;
@@ -57,6 +58,7 @@ final class Network {
     private final Twin twin;
     private final List<Node> nodes = new ArrayList<>();
     private final Set<EventRef> junk = new HashSet<>();
+    private final Set<Long> decidedEarly = new HashSet<>();
     private final int parentsPerEvent;
     private final int syncsPerEvent;
     private final double lying;
@@ -69,7 +71,7 @@ final class Network {
         this.asksTwin = asksTwin;
         rules = new Rules(1 + random.nextInt(4), 3 + random.nextInt(2), pick(List.of(Judges.values())))
                 .withFrequentDraws();
-        twin = new Twin(rosterSize, rules);
+        twin = new Twin(rosterSize, rules.withEarlyDecisions(true));
         parentsPerEvent = rosterSize <= 10 && random.nextBoolean() ? 1 + random.nextInt(2) : rosterSize;
         syncsPerEvent = 1 + random.nextInt(3);
         lying = pick(List.of(0.0, 0.1, 0.4));
@@ -98,6 +100,7 @@ final class Network {
             pick(nodes).step();
         }
         checkHistory();
+        nodes.forEach(Node::checkReplay);
         return this;
     }
 
@@ -158,9 +161,12 @@ final class Network {
         final Memo memo;
         final TreeMap<Long, Set<Event>> everHeld = new TreeMap<>();
         final double pruning = pick(List.of(0.03, 0.2, 0.8));
+        final Rules ownRules;
+        final List<Event> log = new ArrayList<>();
         Hashgraph graph;
         EventRef newestOwn;
         long nextRound;
+        long certifiedRound = -1;
         boolean jumped;
         int side;
 
@@ -169,12 +175,15 @@ final class Network {
             this.lies = lies;
             this.face = face;
             this.memo = memo;
-            graph = new Hashgraph(rosterSize, rules, memo, Events.TICKETS);
+            this.ownRules = rules.withEarlyDecisions(ticketDice.nextBoolean());
+            graph = new Hashgraph(rosterSize, ownRules, memo, Events.TICKETS);
         }
 
         void step() {
             if (chance(0.02)) {
-                graph = new Hashgraph(rosterSize, rules, memo, Events.TICKETS);
+                graph = new Hashgraph(rosterSize, ownRules, memo, Events.TICKETS);
+                log.clear();
+                certifiedRound = -1;
                 nextRound = 0;
                 learnOfCertificate();
             } else if (chance(pruning)) {
@@ -196,6 +205,7 @@ final class Network {
             long round = agreed.size() - 1 - (chance(0.7) ? 0 : random.nextInt(6));
             jumped |= round - rules.depth() > graph.decidedRound();
             graph.certifiedThrough(round);
+            certifiedRound = Math.max(certifiedRound, round);
             nextRound = Math.max(nextRound, round + 1);
             takeOrdered();
         }
@@ -215,11 +225,20 @@ final class Network {
                 assertEquals(expected, admission, event::toString);
             }
             if (admission == Admission.ADDED) {
+                log.add(event);
                 keep(event);
                 takeOrdered();
             }
             note(Seen.WRONG_ROUND_REFUSED, admission == Admission.WRONG_ROUND ? 1 : 0);
             return admission;
+        }
+
+        /** After a power loss the events that it had admitted must decide again all that it may have signed. */
+        void checkReplay() {
+            var again = new Hashgraph(rosterSize, ownRules, Memo.NONE, Events.TICKETS);
+            again.certifiedThrough(certifiedRound);
+            log.forEach(again::add);
+            assertEquals(agreed.subList((int) certifiedRound + 1, (int) nextRound), again.takeOrdered(), "replayed");
         }
 
         void keep(Event event) {
@@ -231,6 +250,11 @@ final class Network {
                 assertEquals(nextRound++, round.round(), "rounds come in turn");
                 if (round.round() == agreed.size()) {
                     agreed.add(round);
+                    if (graph.highestRound() < round.round() + 2) {
+                        decidedEarly.add(round.round());
+                    }
+                } else if (!ownRules.decidesEarly() && decidedEarly.remove(round.round())) {
+                    note(Seen.EARLY_VERDICT_CONFIRMED, 1);
                 }
                 assertEquals(agreed.get((int) round.round()), round, "two nodes order differently");
                 note(Seen.ROUND_ORDERED_AFTER_A_JUMP, jumped ? 1 : 0);

@@ -14,6 +14,7 @@ import java.util.Map;
  *
  * <pre>
  * roster 4 depth 50 coin 10 judges ALL   a new node; events keep their names
+ * roster 4 depth 50 coin 10 judges ALL early   ...that decides early
  * b2 round 1: b1 a1 c1                   an event with its declared round and its parents, which must be ADDED...
  * b2 round 1: b1 d@0 => MISSING_PARENT   ...or get this answer. d@0 names an event of round 0 that does not exist
  * again b2                               offers it once more; may also end in => and an answer
@@ -58,7 +59,8 @@ final class Script {
         List<String> names = words.subList(2, words.size());
         switch (words.getFirst()) {
             case "roster" -> {
-                var rules = new Rules(number(words, 3), number(words, 5), Judges.valueOf(words.get(7)));
+                var rules = new Rules(number(words, 3), number(words, 5), Judges.valueOf(words.get(7)))
+                        .withEarlyDecisions(words.contains("early"));
                 graph = new Hashgraph(number(words, 1), rules);
                 ordered.clear();
             }

@@ -1,5 +1,7 @@
 package coop.tidewater.hashgraph;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The rule of docs/ORDER.md, sentence by sentence, with maps and recursion. It is told of every event that anyone
@@ -139,7 +142,14 @@ final class Twin {
                 }
             }
         }
-        if (!witnesses.containsKey(round + 2)) {
+        var earlyCounts = new TreeMap<Long, Set<Event>>();
+        for (long votingRound : witnesses.tailMap(round + 1).keySet()) {
+            Set<Event> endorsed = endorsedBySupermajority(votingRound, admissible);
+            if (rules.decidesEarly() && isSupermajority(endorsed.size())) {
+                earlyCounts.put(votingRound, endorsed);
+            }
+        }
+        if (!witnesses.containsKey(round + 2) && !earlyCounts.containsKey(round + 1)) {
             return Optional.empty();
         }
         var judges = new TreeMap<Integer, Event>();
@@ -148,6 +158,13 @@ final class Twin {
                     .flatMap(List::stream)
                     .flatMap(voter -> decision(voter, candidate).stream())
                     .findFirst();
+            for (var count : earlyCounts.entrySet()) {
+                Optional<Boolean> early = earlyDecision(count.getValue(), count.getKey(), candidate);
+                if (early.isPresent()) {
+                    assertEquals(famous.orElse(early.get()), early.get(), "an early verdict is overturned");
+                    famous = early;
+                }
+            }
             if (famous.isEmpty()) {
                 return Optional.empty();
             }
@@ -157,6 +174,30 @@ final class Twin {
             }
         }
         return Optional.of(List.copyOf(judges.values()));
+    }
+
+    /** It counts all of a liar's endorsements, where a node keeps the first. So no node is earlier than the twin. */
+    private Set<Event> endorsedBySupermajority(long round, Set<EventRef> held) {
+        var endorsers = new HashMap<Event, Set<Integer>>();
+        for (EventRef x : held) {
+            for (Event witness : endorsed(events.get(x), round).values()) {
+                endorsers.computeIfAbsent(witness, _ -> new HashSet<>()).add(x.creator());
+            }
+        }
+        endorsers.values().removeIf(creators -> !isSupermajority(creators.size()));
+        return endorsers.keySet();
+    }
+
+    private Optional<Boolean> earlyDecision(Set<Event> voters, long votingRound, Event candidate) {
+        int place = (int) (votingRound + 1 - candidate.round()) % rules.coinPeriod();
+        if (place == 0 || rules.draws().contains(place)) {
+            return Optional.empty();
+        }
+        return Stream.of(true, false)
+                .filter(answer -> isSupermajority(voters.stream()
+                        .filter(voter -> vote(voter, candidate) == answer)
+                        .count()))
+                .findFirst();
     }
 
     private Optional<Boolean> decision(Event voter, Event candidate) {

@@ -275,7 +275,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         coinFlips = graph.coinFlips();
         staleEvents = graph.staleEvents();
         for (OrderedRound round : graph.takeOrdered()) {
-            counters.add(graph.highestRound() > round.round() + 2 ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
+            counters.add(graph.wasDecidedLate(round.round()) ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
             vouching.ordered(round);
             certifier.ordered(round);
             for (Event event : round.events()) {

@@ -21,10 +21,12 @@ public final class Round {
     private final List<Vertex> witnesses = new ArrayList<>();
     private final List<Vertex> unordered = new ArrayList<>();
     private final Witnesses stronglySeen;
+    private final Endorsements endorsements;
 
     // Once the round is decided: its judges, and their digest.
     private List<Vertex> judges = List.of();
     private Hash verdict = Hash.ZERO;
+    private boolean wasDecidedLate;
 
     // The first event of each slot is in flat tables, by cell. Only forks need a hash table.
     private @Nullable Event[] firstEvents = {};
@@ -39,6 +41,7 @@ public final class Round {
         this.rosterSize = rosterSize;
         this.page = page;
         this.stronglySeen = new Witnesses(rosterSize);
+        this.endorsements = new Endorsements(rosterSize);
     }
 
     void add(Vertex vertex) {
@@ -79,9 +82,13 @@ public final class Round {
         return unordered;
     }
 
-    /** The witnesses that any held event strongly sees. */
+    /** The witnesses that any held event strongly sees, or that were counted early. A supermajority endorses each. */
     public Witnesses stronglySeen() {
         return stronglySeen;
+    }
+
+    public Endorsements endorsements() {
+        return endorsements;
     }
 
     public List<Vertex> judges() {
@@ -91,6 +98,14 @@ public final class Round {
     public void decide(List<Vertex> judges, Hash verdict) {
         this.judges = judges;
         this.verdict = verdict;
+    }
+
+    public boolean wasDecidedLate() {
+        return wasDecidedLate;
+    }
+
+    public void setDecidedLate(boolean late) {
+        wasDecidedLate = late;
     }
 
     Hash verdict() {

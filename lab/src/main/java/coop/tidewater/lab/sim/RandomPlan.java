@@ -109,7 +109,8 @@ final class RandomPlan {
                         dice.oneOf(2, 3, 4, 6, 10, 20, 50),
                         dice.oneOf(3, 3, 3, 4, 10),
                         dice.chance(0.5) ? Judges.ANY : Judges.ALL)
-                .withFrequentDraws();
+                .withFrequentDraws()
+                .withEarlyDecisions(true);
     }
 
     /** Few parents make for split votes, and a narrow uplink for parcels. */

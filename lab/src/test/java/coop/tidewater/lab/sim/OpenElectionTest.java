@@ -36,7 +36,7 @@ class OpenElectionTest {
         var draws = IntStream.range(3, rounds).boxed().collect(Collectors.toSet());
         return new Script(NODES)
                 .withoutSuspension()
-                .withRules(new Rules(Rules.MAX_STANDARD_DEPTH, rounds, draws, Judges.ANY))
+                .withRules(new Rules(Rules.MAX_STANDARD_DEPTH, rounds, Judges.ANY).withDraws(draws))
                 .during(3, 4, new Trouble.SplitVotes());
     }
 
