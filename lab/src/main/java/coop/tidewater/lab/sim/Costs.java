@@ -34,13 +34,18 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
     /** The same over HTTPS, by itself. */
     static final double DEVICE_REQUEST = 60;
 
-    static final double FULL_HANDSHAKE = 1_200;
-    static final double RESUMED_HANDSHAKE = 600;
+    /** In the background, on threads of their own. */
+    static final double FULL_HANDSHAKE = 630;
+
+    static final double RESUMED_HANDSHAKE = 250;
 
     static final double ACTION_SIGNATURE = 48;
 
     /** To decode and hash an action, whether its signature is checked or not. */
     static final double ACTION_PARSING = 1.5;
+
+    /** A trusted action: one signature in a hundred is checked all the same. */
+    static final double TRUSTED_ACTION = ACTION_PARSING + ACTION_SIGNATURE / 100;
 
     static final double LOG_APPEND = 16;
 

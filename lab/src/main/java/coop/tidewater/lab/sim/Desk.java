@@ -73,6 +73,7 @@ final class Desk {
     private final Machine machine;
     private final ThreadPool apiThread;
     private final ThreadPool intakeThreads;
+    private final ThreadPool handshakeThreads;
     private final EventLoop replicaThread;
     private final Replica replica;
     private final StageTimer stages;
@@ -93,6 +94,7 @@ final class Desk {
         this.machine = machine;
         this.apiThread = new ThreadPool(processor, 1, false);
         this.intakeThreads = new ThreadPool(processor, Processor.CORES / 2, false);
+        this.handshakeThreads = new ThreadPool(processor, Processor.CORES / 2, true);
         this.replicaThread = replicaThread;
         this.replica = replica;
         this.stages = stages;
@@ -215,7 +217,7 @@ final class Desk {
     void shakeHands(Client client, boolean resumes, Runnable done) {
         double workMicros = resumes ? Costs.RESUMED_HANDSHAKE : Costs.FULL_HANDSHAKE;
         Runnable answer = () -> send(client, resumes ? RESUMED_HANDSHAKE_BYTES : FULL_HANDSHAKE_BYTES, done);
-        machine.port().fromClient(HELLO_BYTES, () -> apiThread.run(0, workMicros, answer));
+        machine.port().fromClient(HELLO_BYTES, () -> handshakeThreads.run(0, workMicros, answer));
     }
 
     /** Those that have been promised an answer. */
@@ -252,6 +254,7 @@ final class Desk {
         machine.port()
                 .toClient(
                         sizeBytes,
+                        client.isDevice,
                         machine.tripMicros(client),
                         micros -> machine.agenda().post(client.agenda, micros, Task.of(arrival)));
     }

@@ -30,13 +30,13 @@ final class LedgerThread {
     }
 
     /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */
-    void apply(OrderedRound round, Runnable then) {
+    void apply(OrderedRound round, long payments, Runnable then) {
         long rank = nextRank++;
         signatures.unbegunOf(round.events()).forEach(check -> writer.run(rank, check));
         long items = round.events().stream()
                 .mapToLong(event -> event.payload().count())
                 .sum();
-        writer.run(rank, costs.applying(items), storing(items, then));
+        writer.run(rank, costs.applying(items + payments), storing(items + payments, then));
     }
 
     void replay(long actions, Runnable then) {

@@ -296,8 +296,12 @@ final class NodeProcess implements Effects, Port.Listener {
     public void apply(Roster orderers, OrderedRound round) {
         long decidingEvents = machine.conduct().eventsLogged();
         stages.decided(orderers.epoch(), round);
+        long payments = round.events().stream()
+                .mapToLong(event -> world.verdicts().payments(event, orderers))
+                .sum();
         ledgerThread.apply(
                 round,
+                payments,
                 () -> restorer.extend(() -> books.apply(orderers, round).ifPresent(head -> {
                     machine.conduct().decided(head.header().height(), decidingEvents);
                     applied(head);

@@ -54,7 +54,7 @@ final class SignatureThreads {
         if (!unbegun.isEmpty()) {
             unbegun.remove(event.ref());
         }
-        pool.charge(event.payload().count() * Costs.ACTION_PARSING);
+        pool.charge(event.payload().count() * Costs.TRUSTED_ACTION);
     }
 
     void screen(int actions, Runnable screened) {

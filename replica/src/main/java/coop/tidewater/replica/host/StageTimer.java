@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the wait of a sample of a node's actions into stages, for its metrics and for the simulator's report alike.
@@ -59,13 +60,29 @@ public final class StageTimer {
         }
     }
 
+    private static final class Sample {
+        final long takenMillis;
+        long createdMillis;
+
+        /** Of the first event that was found to carry it. */
+        @Nullable
+        Round round;
+
+        Sample(long takenMillis) {
+            this.takenMillis = takenMillis;
+        }
+    }
+
     private final Clock clock;
 
     /** By tag. The replica bounds the actions that it has taken and that are not settled. */
-    private final Map<Long, Long> takenMillis = new HashMap<>();
+    private final Map<Long, Sample> samples = new HashMap<>();
 
     private final ArrayDeque<Round> uncertified = new ArrayDeque<>();
+
+    /** Not searched yet, the oldest first. */
     private final ArrayDeque<Round> certified = new ArrayDeque<>();
+
     private long actionsTaken;
 
     public StageTimer(Clock clock) {
@@ -74,7 +91,7 @@ public final class StageTimer {
 
     public void taken(Item action) {
         if (actionsTaken++ % ACTIONS_PER_SAMPLE == 0) {
-            takenMillis.put(action.tag(), clock.nowMillis());
+            samples.put(action.tag(), new Sample(clock.nowMillis()));
         }
     }
 
@@ -95,51 +112,49 @@ public final class StageTimer {
         while (uncertified.stream().anyMatch(round -> round.gave(block))) {
             Round oldest = uncertified.removeFirst();
             oldest.certifiedMillis = clock.nowMillis();
-            certified.addFirst(oldest);
+            certified.addLast(oldest);
         }
         while (certified.size() > CERTIFIED_ROUNDS_KEPT) {
-            certified.removeLast();
+            certified.removeFirst();
         }
     }
 
     /** The milliseconds of each stage, if the action is in the sample and this node has just ordered it itself. */
     public Optional<Map<Stage, Long>> settled(Item action) {
-        long tag = action.tag();
-        Long taken = takenMillis.remove(tag);
-        if (taken == null) {
+        if (!samples.containsKey(action.tag())) {
             return Optional.empty();
         }
-        for (Round round : certified.reversed()) {
-            for (Event event : round.ordered.events()) {
-                if (carries(event, tag)) {
-                    return Optional.of(split(taken, event, round));
+        while (!certified.isEmpty()) {
+            search(certified.removeFirst());
+        }
+        Sample sample = samples.remove(action.tag());
+        return Optional.ofNullable(sample.round).map(round -> split(sample, round));
+    }
+
+    /** Only when a sample is settled, and for all samples at once, so that no block is read twice and most not at all. */
+    private void search(Round round) {
+        for (Event event : round.ordered.events()) {
+            for (long tag : event.payload().tags()) {
+                Sample sample = samples.get(tag);
+                if (sample != null && sample.round == null) {
+                    sample.round = round;
+                    sample.createdMillis = event.timeMillis() - clock.wallMillis() + clock.nowMillis();
                 }
             }
         }
-        return Optional.empty();
-    }
-
-    private static boolean carries(Event event, long tag) {
-        for (long carried : event.payload().tags()) {
-            if (carried == tag) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** A retry may be taken at any stage, and then those before it count as nothing. */
-    private Map<Stage, Long> split(long takenMillis, Event event, Round round) {
-        long createdMillis = event.timeMillis() - clock.wallMillis() + clock.nowMillis();
+    private Map<Stage, Long> split(Sample sample, Round round) {
         long[] endMillis = {
-            Math.min(createdMillis, round.decidedMillis),
+            Math.min(sample.createdMillis, round.decidedMillis),
             round.decidedMillis,
             round.appliedMillis,
             round.certifiedMillis,
             clock.nowMillis()
         };
         var millis = new EnumMap<Stage, Long>(Stage.class);
-        long startMillis = takenMillis;
+        long startMillis = sample.takenMillis;
         for (Stage stage : Stage.values()) {
             long lengthMillis = Math.max(0, endMillis[stage.ordinal()] - startMillis);
             millis.put(stage, lengthMillis);

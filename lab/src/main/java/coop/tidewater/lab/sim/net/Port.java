@@ -30,6 +30,7 @@ public final class Port {
     private final QueueLimits queueLimits = new QueueLimits();
     private final Lane uplink;
     private final Lane downlink;
+    private final SharedSockets sharedSockets;
     private final @Nullable Link[] links;
     private final Encoder scratch = new Encoder();
     private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
@@ -47,6 +48,7 @@ public final class Port {
         this.conditions = network.topology().access();
         this.uplink = new Lane(agenda, () -> conditions.megabitsUp());
         this.downlink = new Lane(agenda, () -> conditions.megabitsDown());
+        this.sharedSockets = new SharedSockets(agenda, uplink);
     }
 
     public void open(Listener process) {
@@ -57,6 +59,7 @@ public final class Port {
     public void shut(boolean hasPower) {
         listener = null;
         uplink.clear();
+        sharedSockets.clear();
         Arrays.stream(links).filter(Objects::nonNull).forEach(link -> link.abandon(hasPower));
         Arrays.fill(links, null);
     }
@@ -141,11 +144,19 @@ public final class Port {
     }
 
     /** An answer shares the uplink with what peers are sent. {@code arrivesAt} is told once that time is settled. */
-    public void toClient(int sizeBytes, long oneWayMicros, LongConsumer arrivesAt) {
+    public void toClient(int sizeBytes, boolean hasOwnSocket, long oneWayMicros, LongConsumer arrivesAt) {
         long flightMicros = oneWayMicros + conditions.delayMicros();
         long stallMicros = Tcp.stallMicros(sizeBytes, conditions.loss(), flightMicros + oneWayMicros, random);
-        bytesToClients += Tcp.wireBytes(sizeBytes);
-        uplink.cross(Tcp.wireBytes(sizeBytes), leftMicros -> arrivesAt.accept(leftMicros + flightMicros + stallMicros));
+        int wireBytes = Tcp.wireBytes(sizeBytes);
+        LongConsumer leavesAt = leftMicros -> {
+            bytesToClients += wireBytes;
+            arrivesAt.accept(leftMicros + flightMicros + stallMicros);
+        };
+        if (hasOwnSocket) {
+            uplink.cross(wireBytes, leavesAt);
+        } else {
+            sharedSockets.send(wireBytes, leavesAt);
+        }
     }
 
     /** The part of the uplink's bytes that was not for peers. */

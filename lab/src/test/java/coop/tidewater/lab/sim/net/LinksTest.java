@@ -78,6 +78,22 @@ class LinksTest {
         assertThat(arrivalMicros.getLast()).isEqualTo(Micros.ofSeconds(1) + 101L * wireBytes + ONE_WAY_MICROS);
     }
 
+    @Test
+    void aBacklogOfAnswersHoldsPeersUpOnlyByTheSocketBuffers() {
+        connect(new Conditions(0, 0, 8, 8));
+        var answered = new ArrayList<Long>();
+        for (int answer = 0; answer < 3_000; answer++) {
+            ports.getFirst().toClient(1_000, false, ONE_WAY_MICROS, answered::add);
+        }
+        send(1, 10);
+        passSeconds(4);
+
+        // A microsecond a byte.
+        assertThat(arrivalMicros.getFirst() - Micros.ofSeconds(1) - SharedSockets.BUFFERED_BYTES)
+                .isBetween(0L, 2L * ONE_WAY_MICROS);
+        assertThat(answered).hasSize(3_000).isSorted();
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 200, 10000", "1, 200, 10000", "0, 1, 17000"})
     void whatWaitsInAThinLinkSpeedsUpWhenItHeals(int thinNode, int count, int bytes) {
