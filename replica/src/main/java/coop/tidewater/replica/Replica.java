@@ -278,6 +278,7 @@ public final class Replica {
     private void enterNextEpoch() {
         counters.add(Mark.EPOCHS_ENTERED);
         effects.enter(certifier.roster());
+        sendQueue.dropOldEvents();
         mempool.sendAllAgain();
         Epoch ended = epoch;
         // Its log now holds the last thing that it signed, as a restart would find.

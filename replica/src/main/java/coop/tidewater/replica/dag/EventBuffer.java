@@ -328,7 +328,12 @@ public final class EventBuffer {
     }
 
     private boolean await(EventRequest request, BufferedEvent child) {
-        if (!buffered.add(child)) {
+        // A forker's event is of use only as an ancestor, so there is no point in keeping one that nothing waits for.
+        boolean isNeedless = tips.isForker(child.ref().creator())
+                && !child.isWaiting
+                && child.sender != BufferedEvent.FROM_LOG
+                && !missing.isAwaited(child);
+        if (isNeedless || !buffered.add(child)) {
             counters.add(Mark.EVENTS_OVER_LIMIT);
             return false;
         }

@@ -19,9 +19,9 @@ import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,8 +128,7 @@ final class MissingEvents {
         for (MissingEvent missing : metBy(event.ref())) {
             if (copyOf(missing) != null) {
                 fetcher.received(missing.request, event.sender);
-                missing.hasNews = true;
-                passDown(missing);
+                passDown(missing, event);
             }
         }
     }
@@ -201,28 +200,18 @@ final class MissingEvents {
         return !open.isEmpty() && metBy(event).stream().anyMatch(missing -> missing.asked.get(peer));
     }
 
-    /** It stops at what more peers hold than can be lying, which is nearly everything, or this would cost more than the events. */
-    private void passDown(MissingEvent top) {
-        var stack = new ArrayDeque<MissingEvent>();
-        for (MissingEvent above = top; above != null; above = stack.pollLast()) {
-            BufferedEvent copy = above.hasNews ? buffered.find(above.request) : null;
-            if (copy == null) {
-                continue;
+    /** One step down. It stops at what more peers hold than can be lying, which is nearly everything. */
+    private void passDown(MissingEvent above, BufferedEvent copy) {
+        for (MissingEvent below : copy.awaited) {
+            if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
+                below.hasNews = true;
+                fetcher.hurry(below.request);
             }
-            above.hasNews = false;
-            for (MissingEvent below : copy.awaited) {
-                boolean hasHolders = below.isOpen && addUpToAnHonestOne(above.holders, below.holders);
-                boolean hasSponsors =
-                        below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors);
-                if (hasHolders) {
-                    fetcher.hurry(below.request);
-                }
-                if (hasHolders || hasSponsors) {
-                    below.hasNews = true;
-                    stack.add(below);
-                }
+            if (below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors)) {
+                below.hasNews = true;
             }
         }
+        above.hasNews = false;
     }
 
     private boolean addUpToAnHonestOne(BitSet news, BitSet known) {
@@ -235,7 +224,10 @@ final class MissingEvents {
 
     /** Forgets what nothing needs any more, and looks after what is stuck in the buffer. */
     void sweep(boolean mayPull) {
-        for (MissingEvent missing : List.copyOf(open.values())) {
+        // From the top, so that news passes down several rounds in one sweep.
+        var newestFirst = new ArrayList<>(open.values());
+        newestFirst.sort(Comparator.comparingLong(missing -> -missing.request.round()));
+        for (MissingEvent missing : newestFirst) {
             BufferedEvent copy = copyOf(missing);
             if (missing.waitingDependents().findAny().isEmpty()) {
                 // If it is a tip, the next status finds it again.
@@ -249,7 +241,9 @@ final class MissingEvents {
             if (copy == null) {
                 fetcher.want(missing.request, 0);
             } else if (mayPull) {
-                passDown(missing);
+                if (missing.hasNews) {
+                    passDown(missing, copy);
+                }
                 probeIfDue(missing, copy);
             }
         }

@@ -87,6 +87,12 @@ public final class SendQueue {
         }
     }
 
+    /** They are of no use to a peer once this node has left their epoch: it needs the blocks. */
+    public void dropOldEvents() {
+        oldEvents.messages.clear();
+        oldEvents.bytes = 0;
+    }
+
     public double spareBytesPerSecond() {
         // A node with very many clients has those of a peer that is down, and is relieved only once that has caught up.
         double clientShare = Math.min(shareOf(clientBytes), (BUSY_LINK_SHARE - MIN_SPARE_SHARE) / 2);
