@@ -17,5 +17,13 @@ had a limit, and no member did anything worse than to resubmit or to spend twice
 **Old seeds.** Drawing these from a seed's own dice would have changed every plan, and `FailedSeedsTest` would have gone on passing without testing what it is named for. They have dice of
 their own, and that test runs `RandomPlan.basic`, which leaves them out.
 
-**Result.** `./commons sim --seeds 2000`, and `--first-seed 10001 --seeds 3000` once noise was drawn too: none failed. That was a surprise, so tests now show that the hardships happen: links overflow
+**Result on the replica as it was.** `./commons sim --seeds 2000`, and `--first-seed 10001 --seeds 3000` once noise was drawn too: none failed. That was a surprise, so tests now show that the hardships happen: links overflow
 in the first 48 seeds, and hostile members' actions are carried. The load is at most a few hundred actions a second, so these seeds say nothing about quotas or queues at the peak.
+
+**On the replica with one fetcher,** two of the first 2,000 failed.
+
+- Seed 87 stood still for ever, with a forker that never reforms. The forker was first to need and to send an honest event, so only the forker was listed to pay for the fork beneath it. Honest
+  creators came to need that event too, but a new sponsor was passed down only together with a new holder, and they were known as holders already. A new sponsor is now news by itself.
+  `EventBufferTest` has the five events, since the seed's run will shift.
+- Seed 1582 was the check's fault. An event left the send queue after its epoch had ended, and `Conduct` read its creator's number by the new roster, so took another's event for the node's own.
+  It now reads it by the event's epoch, and so also checks own events that leave that late.

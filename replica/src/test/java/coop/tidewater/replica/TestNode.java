@@ -34,6 +34,7 @@ public final class TestNode implements Clock {
                     ? sent.add(new Sent((int) arguments[0], (Message) arguments[1]))
                     : null);
     public final SendQueue sendQueue = new SendQueue(effects, this, link);
+    public final Roster roster;
     public final Peers peers;
 
     private long nowMillis;
@@ -41,7 +42,8 @@ public final class TestNode implements Clock {
     public TestNode(int rosterSize) {
         List<Seat> seats =
                 IntStream.range(0, rosterSize).mapToObj(TestNode::seat).toList();
-        peers = new Peers(new Roster(0, seats), 0, reputation, new SplittableRandom(1));
+        roster = new Roster(0, seats);
+        peers = new Peers(roster, 0, reputation, new SplittableRandom(1));
         seats.stream().skip(1).forEach(seat -> peers.connected(seat.id(), seat.nodeKey()));
         link.configure(Pace.TARGET_UPLINK_BYTES_PER_SECOND);
     }

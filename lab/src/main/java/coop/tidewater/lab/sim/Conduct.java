@@ -24,6 +24,7 @@ final class Conduct {
     private final Predicate<EventRef> cannotHaveKnown;
     private final long[] newestHeld;
     private final Map<Place, Hash> published = new HashMap<>();
+    private final Map<Long, Integer> creatorByEpoch = new HashMap<>();
 
     /** For each own event and each block of this life, how much of the log must be on disk before it is shown. */
     private final Map<EventRef, Long> eventNeeds = new HashMap<>();
@@ -94,7 +95,11 @@ final class Conduct {
         if (isExcused) {
             return;
         }
-        if (message instanceof CompactEvent sketch && sketch.ref().creator() == roster.creatorOf(node)) {
+        int creator = roster.creatorOf(node);
+        creatorByEpoch.put(roster.epoch(), creator);
+        // An event may leave the queue after its epoch has ended, and with it the numbering of the creators.
+        if (message instanceof CompactEvent sketch
+                && sketch.ref().creator() == creatorByEpoch.getOrDefault(sketch.epoch(), creator)) {
             publishes(sketch.epoch(), sketch.ref());
             continuesItsChain(sketch);
         } else if (message instanceof Message.Share share

@@ -3,12 +3,28 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.replica.host.Counters.Mark;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 /** Seeds that once failed. A seed's plan stays the same, though its run changes with the code. */
 class FailedSeedsTest {
     private static void passes(long seed) {
         assertThat(Simulation.run(RandomPlan.basic(seed), 1).violations()).isEmpty();
+    }
+
+    private static void passesWithHardships(long seed) {
+        assertThat(Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1).violations())
+                .isEmpty();
+    }
+
+    @Test
+    void seed87OnlyAForkerIsKnownToNeedAnAncestorOfHonestEvents() {
+        passesWithHardships(87);
+    }
+
+    @Test
+    void seed1582AnEventIsServedAfterItsEpochHasEnded() {
+        passesWithHardships(1_582);
     }
 
     @Test

@@ -230,6 +230,16 @@ class LiarsTest {
                 .isPositive();
     }
 
+    /** Beyond the bound. The first run is the control: nodes that share the checking are fooled. */
+    @Test
+    void nodesThatCheckEverySignatureAreNotFooledByHalfOfTheNodesVouchingFalsely() {
+        Script script = new Script(4)
+                .withoutSuspension()
+                .during(3, 6, new Trouble.Lie(List.of(2, 3), "vouches", Tricks::vouchFalsely));
+        assertThat(script.run(6).violations()).extracting(Violation::promise).contains(Promise.P3);
+        assertThat(script.checkingEverySignature().run(6).violations()).isEmpty();
+    }
+
     @Test
     void spoiledSharesAreFoundAndLeftOut() {
         Result result = among7(new Trouble.Lie(List.of(0, 1), "spoiled", _ -> Tricks.spoilShares()));

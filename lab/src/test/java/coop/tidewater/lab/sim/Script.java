@@ -33,6 +33,7 @@ final class Script {
     private int actionsPerSecond = 50;
     private boolean hasRealLedgers = true;
     private String postBytes = "{\"median\": 120, \"p99\": 1100}";
+    private IntFunction<Pace> pace = Pace::standard;
     private IntFunction<Rules> rules = Rules::standard;
     private Genesis.Discipline discipline = Genesis.Discipline.STANDARD;
 
@@ -61,6 +62,11 @@ final class Script {
 
     Script withRules(Rules other) {
         rules = _ -> other;
+        return this;
+    }
+
+    Script checkingEverySignature() {
+        pace = size -> Pace.of(size, Pace.standard(size).eventMillis(), Pace.TARGET_UPLINK_BYTES_PER_SECOND, false);
         return this;
     }
 
@@ -98,7 +104,7 @@ final class Script {
                 seed,
                 population,
                 rules,
-                Pace::standard,
+                pace,
                 Topology.TARGET,
                 Costs.TARGET.with(Noise.NONE),
                 hasRealLedgers,

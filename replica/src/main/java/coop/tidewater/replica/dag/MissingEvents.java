@@ -83,8 +83,9 @@ final class MissingEvents {
     void need(EventRequest request, BufferedEvent dependent) {
         MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : delayMillis);
         missing.dependents.add(dependent);
-        if (!tips.isForker(dependent.sponsor)) {
+        if (!tips.isForker(dependent.sponsor) && !missing.sponsors.get(dependent.sponsor)) {
             missing.sponsors.set(dependent.sponsor);
+            missing.hasNews = true;
         }
         dependent.awaited.add(missing);
         dependent.missing++;
