@@ -29,7 +29,11 @@ record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQu
 
     /** It differs from plan to plan, so that machines that were given different ones find out. */
     String networkName() {
-        String description = nodes() + " nodes, " + workload();
+        return networkName(workload(), nodes());
+    }
+
+    static String networkName(Workload scaled, int nodes) {
+        String description = nodes + " nodes, " + scaled;
         return "bench %016x"
                 .formatted(Hash.of(description.getBytes(StandardCharsets.UTF_8)).first());
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.liar.LyingNode;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -71,7 +73,24 @@ final class FleetNodeCommand implements Callable<Integer> {
                     "As for 'fleet drive'; lies and false clocks are timed from then. It may also be written to DIR/start-at later.")
     private @Nullable Long startEpochSeconds;
 
-    private record Launch(List<String> command, Part part) {}
+    /**
+     * What a founding leaves for later starts, so that a node that comes back need not wait for the population to be drawn again.
+     *
+     * @param actors the nodes that have a {@link Part}
+     */
+    private record Founded(String purpose, int accounts, List<Integer> actors) {
+        static Founded read(Path file) throws IOException {
+            List<String> lines = Files.readAllLines(file);
+            return new Founded(lines.get(0), Integer.parseInt(lines.get(1)), lines.stream().skip(2).map(Integer::valueOf).toList());
+        }
+
+        void write(Path file) throws IOException {
+            List<String> lines = Stream.concat(Stream.of(purpose, accounts), actors.stream()).map(String::valueOf).toList();
+            Files.write(file, lines, CREATE, WRITE, SYNC);
+        }
+    }
+
+    private record Launch(List<String> command, boolean hasPart) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -81,19 +100,18 @@ final class FleetNodeCommand implements Callable<Integer> {
                     .hash());
             return 0;
         }
-        // Founding held every member's key. The node is about to need that memory.
-        System.gc();
         Process node = new ProcessBuilder(launch.command()).inheritIO().start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::destroyForcibly));
-        if (!launch.part().steps().isEmpty()) {
-            Thread.ofPlatform().name("part").daemon().start(() -> direct(launch.part(), node));
+        if (launch.hasPart()) {
+            Thread.ofPlatform().name("part").daemon().start(() -> direct(node));
         }
         return node.waitFor();
     }
 
     /** A node that cannot be given its cues is stopped, or the run would seem to have had faults that it had not. */
-    private void direct(Part part, Process node) {
-        try {
+    private void direct(Process node) {
+ try {
+ Part part = Part.of(planOptions.plan(), index);
             RunClock clock = RunClock.startingAt(Instant.ofEpochSecond(awaitStart()));
             for (Timeline.Step step : part.steps()) {
                 clock.sleepUntil(step.seconds());
@@ -119,29 +137,32 @@ final class FleetNodeCommand implements Callable<Integer> {
     }
 
     private Launch prepare() throws IOException {
-        BenchPlan plan = planOptions.plan();
-        if (index < 0 || index >= plan.nodes()) {
-            throw new WorkloadException("--index must be from 0 to " + (plan.nodes() - 1));
+        String networkName = planOptions.networkName();
+ int nodes = planOptions.nodes();
+ if (index < 0 || index >= nodes) {
+            throw new WorkloadException("--index must be from 0 to " + (nodes - 1));
         }
-        List<Integer> here = IntStream.range(0, plan.nodes())
+        List<Integer> here = IntStream.range(0, nodes)
                 .filter(node -> hosts.areTogether(node, index))
                 .boxed()
                 .toList();
         List<Address> peers =
-                IntStream.range(0, plan.nodes()).mapToObj(hosts::peer).toList();
-        String purpose = "nodes %s of %s at %s%n".formatted(here, plan.networkName(), peers);
+                IntStream.range(0, nodes).mapToObj(hosts::peer).toList();
+        String purpose = "nodes %s of %s at %s".formatted(here, networkName, peers);
         Path marker = Files.createDirectories(folder).resolve("founded");
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
                 var _ = lock.lock()) {
             if (!Files.exists(marker)) {
-                found(plan, here, peers);
-                Files.writeString(marker, purpose, CREATE, WRITE, SYNC);
-                sync(folder);
-            } else if (!Files.readString(marker).equals(purpose)) {
-                throw new WorkloadException(
-                        folder + " was founded for other nodes, or for another run: use an empty folder");
-            }
-        }
+                found(purpose, here, peers).write(marker);
+ sync(folder);
+ // Founding held every member's key. The node is about to need that memory.
+ System.gc();
+ }
+ }
+ Founded founded = Founded.read(marker);
+ if (!founded.purpose().equals(purpose)) {
+ throw new WorkloadException(folder + " was founded for other nodes, or for another run: use an empty folder");
+ }
         NetworkFolder network = new NetworkFolder(folder);
         network.node(index)
                 .configure(
@@ -151,15 +172,16 @@ final class FleetNodeCommand implements Callable<Integer> {
                         Hosts.listening(hosts.api(index)),
                         Hosts.listening(hosts.peer(index)),
                         nodeOptions.settings());
-        Part part = Part.of(plan, index);
+        boolean hasPart = founded.actors().contains(index);
         List<String> honest = nodeOptions.command(
                 network.node(index),
-                nodeOptions.heapMegabytes(plan, here.size()),
+                nodeOptions.heapMegabytes(founded.accounts(), here.size()),
                 Cores.shared(here.size()).perNode());
-        return new Launch(part.command(honest), part);
+        return new Launch(hasPart ? LyingNode.command(honest) : honest, hasPart);
     }
 
-    private void found(BenchPlan plan, List<Integer> here, List<Address> peers) throws IOException {
+    private Founded found(String purpose, List<Integer> here, List<Address> peers) throws IOException {
+ BenchPlan plan = planOptions.plan();
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(foundingState(), peers);
         for (int node : here) {
@@ -167,7 +189,8 @@ final class FleetNodeCommand implements Callable<Integer> {
                     .found(genesis, node, founder.keysOf(node), hosts.api(node), hosts.peer(node), Map.of());
         }
         sync(foundingState());
-        sync(folder);
+ sync(folder);
+ return new Founded(purpose, plan.cast().accounts(), here.stream().filter(node -> !Part.of(plan, node).steps().isEmpty()).toList());
     }
 
     private Path foundingState() {

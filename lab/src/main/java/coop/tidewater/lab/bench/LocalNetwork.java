@@ -72,7 +72,7 @@ final class LocalNetwork implements AutoCloseable {
             }
             List<String> command = new ArrayList<>(cores.prefix(node));
             command.addAll(options.command(
-                    home, options.heapMegabytes(plan, realNodes), cores.perNode(), crowding.javaOptions(home.path())));
+                    home, options.heapMegabytes(plan.cast().accounts(), realNodes), cores.perNode(), crowding.javaOptions(home.path())));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
             if (shim != null && suffers(node, Fault.PowerLoss.class)) {
                 nodes.getLast().noteSyncs(shim);

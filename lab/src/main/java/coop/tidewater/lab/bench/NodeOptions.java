@@ -43,14 +43,14 @@ final class NodeOptions {
         return javaOptions;
     }
 
-    int heapMegabytes(BenchPlan plan, int nodesOnThisMachine) {
+    int heapMegabytes(int accounts, int nodesOnThisMachine) {
         if (heapMegabytes > 0) {
             return heapMegabytes;
         }
         long memoryMegabytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         int affordable = (int) (memoryMegabytes * MAX_SHARE_OF_MEMORY_FOR_HEAPS / nodesOnThisMachine);
-        int wanted = BASE_HEAP_MEGABYTES + plan.cast().accounts() / ACCOUNTS_PER_HEAP_MEGABYTE;
+        int wanted = BASE_HEAP_MEGABYTES + accounts / ACCOUNTS_PER_HEAP_MEGABYTE;
         return Math.max(MIN_HEAP_MEGABYTES, Math.min(wanted, affordable));
     }
 

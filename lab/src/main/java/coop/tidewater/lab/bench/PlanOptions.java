@@ -38,11 +38,29 @@ final class PlanOptions {
             description = "Founds every co-op with its memory budget spent in the costliest way.")
     private boolean fullQuotas;
 
+    /** It takes seconds for millions of members. */
     BenchPlan plan() {
+        BenchPlan plan = BenchPlan.of(unscaled(), scaling(), nodes());
+        return fullQuotas ? plan.withFullQuotas() : plan;
+    }
+
+    String networkName() {
+        return BenchPlan.networkName(scaling().apply(unscaled()), nodes());
+    }
+
+    int nodes() {
         if (nodes < 1 || nodes > Roster.MAX_SEATS) {
             throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
         }
+        return nodes;
+    }
+
+    private Scaling scaling() {
         OptionalDouble state = stateGigabytes == null ? OptionalDouble.empty() : OptionalDouble.of(stateGigabytes);
+        return new Scaling(rateFactor, memberFactor, timeFactor, state);
+    }
+
+    private Workload unscaled() {
         Workload unscaled = Workload.read(workload);
         if (unscaled.hasDevices()) {
             throw new WorkloadException(workload + ": the runner does not support \"devices\" yet");
@@ -50,7 +68,6 @@ final class PlanOptions {
         if (unscaled.hasBulkPayments()) {
             throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
         }
-        BenchPlan plan = BenchPlan.of(unscaled, new Scaling(rateFactor, memberFactor, timeFactor, state), nodes);
-        return fullQuotas ? plan.withFullQuotas() : plan;
+        return unscaled;
     }
 }
