@@ -16,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What each kind of response must show before it is believed. Its anchor has been verified already. */
-final class Checks {
+public final class Checks {
     private Checks() {}
 
-    static Receipt submitted(Action action, Response response) {
+    public static Receipt submitted(Action action, Response response) {
         if (response instanceof Response.Closed closed) {
             Standing standing = closed.standingOf(action);
             throw switch (standing) {
@@ -39,7 +39,7 @@ final class Checks {
         return receipt;
     }
 
-    static <T> Reading<T> reading(Query<T> query, long minPosition, Response response) {
+    public static <T> Reading<T> reading(Query<T> query, long minPosition, Response response) {
         Answer answer = expect(Response.Value.class, response).answer();
         if (answer.position() < minPosition) {
             throw new StaleAnswerException(answer.position());

@@ -43,7 +43,8 @@ public final class Verifier {
         return new RosterChain(genesis().orElseThrow(), List.copyOf(changes).subList(0, Math.toIntExact(epoch)));
     }
 
-    int rosterCount() {
+    /** How many epochs' rosters it holds, which a node is told so that it sends only the others. */
+    public int rosterCount() {
         return genesis == null ? 0 : 1 + changes.size();
     }
 

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.abuse;
 
+import coop.tidewater.lab.load.Sockets;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import coop.tidewater.lab.workload.Abuser;
 import io.netty.channel.EventLoopGroup;
@@ -15,8 +17,6 @@ import java.util.function.Function;
 /** One abuser's sieges of several nodes, and their threads. */
 final class Campaign implements AutoCloseable {
     static final int MAX_THREADS = 8;
-    /** About as many as fit into a small heap, and can be opened in half a minute. */
-    private static final int MAX_SOCKETS = 100_000;
 
     private final EventLoopGroup threads;
     private final List<Siege> sieges;
@@ -34,10 +34,8 @@ final class Campaign implements AutoCloseable {
 
     /** @param shareOfSockets of those that this process may still open */
     void begin(double shareOfSockets) {
-        long free = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()
-                : Short.MAX_VALUE;
-        sieges.forEach(siege -> siege.begin((int) (Math.min(free, MAX_SOCKETS) * shareOfSockets / sieges.size())));
+        int each = Sockets.share(shareOfSockets) / sieges.size();
+        sieges.forEach(siege -> siege.begin(each));
     }
 
     List<Map<String, Long>> countsSoFar() {

@@ -42,7 +42,7 @@ final class ConnectionHoarder {
                 ConnectionHoarder.class.getName(),
                 String.valueOf(abuser),
                 from.toString(),
-                String.valueOf(seconds)));
+                String.valueOf(seconds), String.valueOf(victims.getFirst().hasTls())));
         victims.forEach(victim ->
                 command.add(victim.api().getHostString() + ":" + victim.api().getPort()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -79,13 +79,13 @@ final class ConnectionHoarder {
         }
     }
 
-    /** The abuser's index, when to begin, for how many seconds, and each node's address. */
+    /** The abuser's index, when to begin, for how many seconds, whether with TLS, and each node's address. */
     static void main(String[] arguments) throws IOException, InterruptedException {
         RunClock clock = RunClock.startingAt(Instant.parse(arguments[1]));
         double seconds = Double.parseDouble(arguments[2]);
         List<Victim> victims = new ArrayList<>();
-        for (String address : Arrays.copyOfRange(arguments, 3, arguments.length)) {
-            victims.add(new Victim(0, Address.parse(address).resolve(), NodeLink.UNCAPPED));
+        for (String address : Arrays.copyOfRange(arguments, 4, arguments.length)) {
+            victims.add(new Victim(0, Address.parse(address).resolve(), Boolean.parseBoolean(arguments[3]), NodeLink.UNCAPPED));
         }
         try (var campaign = new Campaign(
                 Integer.parseInt(arguments[0]), Abuser.Attack.CONNECTIONS, victims, _ -> new HeldConnections())) {

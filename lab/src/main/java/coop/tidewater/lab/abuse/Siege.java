@@ -1,5 +1,10 @@
 package coop.tidewater.lab.abuse;
 
+import coop.tidewater.lab.device.BenchTls;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.Optional;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -48,6 +53,7 @@ final class Siege {
     private final int abuser;
     private final double megabitsPerSecond;
     private final EventLoop loop;
+    private final Optional<SslContext> tls;
     private final Queue<Runnable> turns = new ArrayDeque<>();
     private final Set<Channel> open = new HashSet<>();
     private final Map<String, Long> counts = new TreeMap<>();
@@ -62,6 +68,7 @@ final class Siege {
         this.abuser = abuser;
         this.megabitsPerSecond = megabitsPerSecond;
         this.loop = loop;
+ tls = victim.hasTls() ? Optional.of(BenchTls.nativeContext()) : Optional.empty();
     }
 
     /** From any thread. */
@@ -142,7 +149,8 @@ final class Siege {
                     @Override
                     protected void initChannel(Channel channel) {
                         channel.pipeline().addLast(new Wire(line));
-                        line.addCodecsTo(channel.pipeline());
+                        tls.ifPresent(secure -> channel.pipeline().addLast(secure.newHandler(channel.alloc())));
+ line.addCodecsTo(channel.pipeline());
                         channel.pipeline().addLast(line);
                     }
                 })
@@ -226,7 +234,8 @@ final class Siege {
         }
 
         private void readIfListening(ChannelHandlerContext context) {
-            if (line.listens()) {
+            SslHandler secure = context.pipeline().get(SslHandler.class);
+ if (line.listens() || (secure != null && !secure.handshakeFuture().isDone())) {
                 context.read();
             }
         }

@@ -124,8 +124,7 @@ public final class BenchCommand implements Callable<Integer> {
                         Share.WHOLE,
                         client.kind(),
                         genesis.hash(),
-                        network.endpoints(),
-                        findings,
+                        network.endpoints(), wide, findings,
                         output::progress);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);

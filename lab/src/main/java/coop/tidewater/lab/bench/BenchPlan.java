@@ -1,5 +1,9 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.device.BenchTls;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+
 import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
@@ -25,6 +29,11 @@ record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQu
 
     int nodes() {
         return cast.population().nodes();
+    }
+
+    /** A node serves either HTTPS or HTTP, so if there are devices, all its clients use TLS. */
+    Optional<SSLContext> newTls() {
+        return workload().hasDevices() ? Optional.of(BenchTls.sharedContext()) : Optional.empty();
     }
 
     /** It differs from plan to plan, so that machines that were given different ones find out. */

@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.device.Devices;
+import coop.tidewater.lab.load.Sockets;
+
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -51,6 +54,9 @@ final class ClientMachine implements AutoCloseable {
     static final Duration LINGER = Duration.ofMillis(1);
 
     private static final int MAX_TRANSPORT_THREADS = 8;
+    /** Of those that are free at the start. The rest are for the proxy, and for requests beyond the limit, which never wait. */
+    private static final double SOCKETS_FOR_DEVICES = 0.7;
+
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
@@ -62,6 +68,7 @@ final class ClientMachine implements AutoCloseable {
     private final Transport transport;
     private final Verifier verifier;
     private final Connections connections;
+    private final Optional<Devices> devices;
     private final Stage stage;
     private final Driver driver;
     private final NodeWatch watch;
@@ -72,8 +79,7 @@ final class ClientMachine implements AutoCloseable {
             Share share,
             ClientKind client,
             Hash network,
-            List<NodeAccess> endpoints,
-            Findings findings,
+            List<NodeAccess> endpoints, boolean addsTrips, Findings findings,
             Consumer<String> progress) {
         this.plan = plan;
         this.endpoints = endpoints;
@@ -85,10 +91,12 @@ final class ClientMachine implements AutoCloseable {
         verifier = new Verifier(network);
         connections = new Connections(
                 address -> client == ClientKind.LIBRARY
-                        ? transport.connectAcknowledged(Endpoint.plain(address), verifier)
+                        ? transport.connectAcknowledged(address, verifier)
                         : transport.connect(address, verifier),
                 endpoints.stream().map(NodeAccess::forClients).toList(),
-                node -> endpoints.get(node).direct().isEmpty());
+                node -> endpoints.get(node).direct().isEmpty(), addsTrips);
+ double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;
+ devices = plan.workload().hasDevices() ? Optional.of(new Devices(verifier, Sockets.share(shareOfSockets))) : Optional.empty();
         stage = new Stage(
                 plan.cast(),
                 plan.faults(),
@@ -96,7 +104,7 @@ final class ClientMachine implements AutoCloseable {
                 network,
                 ActionSigner.of(plan.cast(), network),
                 Variation.of(client));
-        driver = new Driver(stage, connections, history);
+        driver = new Driver(stage, connections, devices, history);
         watch = new NodeWatch(plan, new NodeCheck(findings));
     }
 
@@ -152,7 +160,8 @@ final class ClientMachine implements AutoCloseable {
         }
         firstEntries.add(history.size());
         progress.accept("checking %,d actions against the final order".formatted(history.size()));
-        long connectionsOpened = connections.opened();
+        long connectionsOpened = connections.opened() + devices.map(Devices::connectionsOpened).orElse(0L);
+ devices.ifPresent(Devices::close);
         OrderCheck check = new OrderCheck(history, findings);
         ShareRecord.Order order = checkOrder(check, outages);
         watch.finish();
@@ -178,6 +187,7 @@ final class ClientMachine implements AutoCloseable {
     public void close() {
         watch.close();
         driver.close();
+        devices.ifPresent(Devices::close);
         transport.close();
     }
 
@@ -190,7 +200,7 @@ final class ClientMachine implements AutoCloseable {
                 .map(api -> new Victim(
                         node,
                         new InetSocketAddress(api.host(), api.port()),
-                        endpoints.get(node).link()));
+                        plan.workload().hasDevices(), endpoints.get(node).link()));
     }
 
     private static Map<String, Long> achieved(List<Harm> harms, OrderCheck check, int fromEntry, int toEntry) {

@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -75,13 +78,14 @@ final class FleetDriveCommand implements Callable<Integer> {
         requireSupported(plan);
         Output.requireWritable(recordFile);
         plan.cast().deriveKeys(share);
+        Optional<SSLContext> tls = plan.newTls();
         List<NodeAccess> endpoints = new ArrayList<>();
         for (int node = 0; node < plan.nodes(); node++) {
-            endpoints.add(NodeAccess.remote(hosts.api(node)));
+            endpoints.add(NodeAccess.remote(hosts.api(node), tls));
         }
         Consumer<String> say = System.err::println;
         try (var clients = new ClientMachine(
-                plan, share, client.kind(), askForNetwork(endpoints, clock), endpoints, new Findings(), say)) {
+                plan, share, client.kind(), askForNetwork(endpoints, clock), endpoints, false, new Findings(), say)) {
             List<Integer> unready = clients.awaitNodes(() -> clock.seconds() > -COUNTDOWN_SECONDS);
             System.err.printf(
                     "ready %.1f s before the start; nodes that do not serve: %s%n", -clock.seconds(), unready);

@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.device.BenchTls;
+import java.util.HashMap;
+
 import coop.tidewater.lab.liar.LyingNode;
 
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -150,8 +153,12 @@ final class FleetNodeCommand implements Callable<Integer> {
                 IntStream.range(0, nodes).mapToObj(hosts::peer).toList();
         String purpose = "nodes %s of %s at %s".formatted(here, networkName, peers);
         Path marker = Files.createDirectories(folder).resolve("founded");
+        Map<String, String> settings = new HashMap<>();
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
                 var _ = lock.lock()) {
+            if (planOptions.hasDevices()) {
+ settings.putAll(BenchTls.issueInto(folder));
+ }
             if (!Files.exists(marker)) {
                 found(purpose, here, peers).write(marker);
  sync(folder);
@@ -163,6 +170,7 @@ final class FleetNodeCommand implements Callable<Integer> {
  if (!founded.purpose().equals(purpose)) {
  throw new WorkloadException(folder + " was founded for other nodes, or for another run: use an empty folder");
  }
+        settings.putAll(nodeOptions.settings());
         NetworkFolder network = new NetworkFolder(folder);
         network.node(index)
                 .configure(
@@ -171,7 +179,7 @@ final class FleetNodeCommand implements Callable<Integer> {
                         foundingState(),
                         Hosts.listening(hosts.api(index)),
                         Hosts.listening(hosts.peer(index)),
-                        nodeOptions.settings());
+                        settings);
         boolean hasPart = founded.actors().contains(index);
         List<String> honest = nodeOptions.command(
                 network.node(index),

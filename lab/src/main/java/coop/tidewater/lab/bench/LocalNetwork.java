@@ -1,5 +1,10 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.lab.device.BenchTls;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLContext;
+
 import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.wan.NetworkState;
@@ -60,11 +65,15 @@ final class LocalNetwork implements AutoCloseable {
         NetworkFolder folder = new NetworkFolder(scratch.path());
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(folder.foundingState(), peerAddresses);
+        Optional<SSLContext> tls = plan.newTls();
         List<NodeConfig> toPlay = new ArrayList<>();
         for (int node = 0; node < plan.nodes(); node++) {
             Address api = ports.get(plan.nodes() + node);
             Map<String, String> settings = detours(node, peerAddresses);
-            settings.putAll(options.settings(crowding));
+            if (tls.isPresent() && node < realNodes) {
+ settings.putAll(BenchTls.issueInto(scratch.path()));
+}
+ settings.putAll(options.settings(crowding));
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             if (node >= realNodes) {
                 toPlay.add(NodeConfig.read(home.configFile()));
@@ -78,8 +87,8 @@ final class LocalNetwork implements AutoCloseable {
                 nodes.getLast().noteSyncs(shim);
             }
             boolean isSlowed = suffers(node, Fault.Slow.class);
-            endpoints.add(new NodeAccess(
-                    isSlowed ? proxy.open(NetworkState.CLIENTS, node, api.resolve()) : api.resolve(),
+            InetSocketAddress door = isSlowed ? proxy.open(NetworkState.CLIENTS, node, api.resolve()) : api.resolve();
+ endpoints.add(new NodeAccess(new Endpoint(door.getHostString(), door.getPort(), tls),
                     Optional.of(api),
                     proxy.linkOf(node)));
         }

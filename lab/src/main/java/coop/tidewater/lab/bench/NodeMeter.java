@@ -42,11 +42,11 @@ final class NodeMeter {
     private int restarts;
     private boolean answeredLast;
 
-    NodeMeter(HttpClient http, Address api, RunClock clock, List<Double> faultEndSeconds) {
+    NodeMeter(HttpClient http, URI metrics, RunClock clock, List<Double> faultEndSeconds) {
         this.http = http;
         this.clock = clock;
         this.faultEndSeconds = faultEndSeconds;
-        request = HttpRequest.newBuilder(URI.create("http://" + api + "/metrics"))
+        request = HttpRequest.newBuilder(metrics)
                 .timeout(TIMEOUT)
                 .build();
         thread = Thread.ofVirtual().start(this::watch);

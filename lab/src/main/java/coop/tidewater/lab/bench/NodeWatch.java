@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import java.net.URI;
+
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.load.RunClock;
@@ -19,14 +21,16 @@ import java.util.stream.Stream;
 final class NodeWatch implements AutoCloseable {
     private final BenchPlan plan;
     private final NodeCheck check;
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
     private final Map<Integer, NodeMeter> meters = new TreeMap<>();
     private final Map<Integer, NodeUsage> usages = new TreeMap<>();
 
     NodeWatch(BenchPlan plan, NodeCheck check) {
         this.plan = plan;
         this.check = check;
+ HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+ plan.newTls().ifPresent(builder::sslContext);
+ http = builder.build();
     }
 
     void begin(int node, Address api, RunClock clock) {
@@ -34,7 +38,7 @@ final class NodeWatch implements AutoCloseable {
                 .filter(fault -> !fault.lies())
                 .map(Fault::endSeconds)
                 .toList();
-        meters.put(node, new NodeMeter(http, api, clock, faultEnds));
+        meters.put(node, new NodeMeter(http, URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + "/metrics"), clock, faultEnds));
     }
 
     void sampleNow(int node) {

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.client.Endpoint;
+
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
@@ -29,9 +31,9 @@ final class OperatorClients implements AutoCloseable {
     private final Map<Integer, Member> bySeat = new HashMap<>();
     private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
 
-    OperatorClients(Founder founder, Genesis genesis, List<InetSocketAddress> nodes) {
+    OperatorClients(Founder founder, Genesis genesis, List<Endpoint> nodes) {
         this.founder = founder;
-        client = new LedgerClient(genesis.hash(), nodes, PATIENCE);
+        client = LedgerClient.of(genesis.hash(), nodes, PATIENCE);
     }
 
     /** Proposes, approves and enacts, and returns the verdict once it is final. */

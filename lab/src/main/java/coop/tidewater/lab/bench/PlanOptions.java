@@ -48,6 +48,10 @@ final class PlanOptions {
         return BenchPlan.networkName(scaling().apply(unscaled()), nodes());
     }
 
+    boolean hasDevices() {
+ return unscaled().hasDevices();
+ }
+
     int nodes() {
         if (nodes < 1 || nodes > Roster.MAX_SEATS) {
             throw new WorkloadException("--nodes must be from 1 to " + Roster.MAX_SEATS);
@@ -62,9 +66,6 @@ final class PlanOptions {
 
     private Workload unscaled() {
         Workload unscaled = Workload.read(workload);
-        if (unscaled.hasDevices()) {
-            throw new WorkloadException(workload + ": the runner does not support \"devices\" yet");
-        }
         if (unscaled.hasBulkPayments()) {
             throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
         }

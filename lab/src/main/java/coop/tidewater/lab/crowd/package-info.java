@@ -3,9 +3,9 @@
  * own {@link Timers}, {@link NodeApi} and {@link ActionSigner}. Start at {@link Clients}.
  *
  * <pre>
- * What is played    Stage, Cast, Share, Variation, ClientKind
+ * What is played    Stage, Cast, Share, CastFounding, Variation, ClientKind, ClientOption
  * What falls due    Arrivals, Cue
- * The clients       Crowd, PayRun, Window, Probe
+ * The clients       Crowd, PayRun, Window, Probe, KeptConnections
  * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover
  * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance
  * </pre>

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Endpoint;
+
 import coop.tidewater.client.NodeClient;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -18,14 +20,19 @@ public final class Connections {
     private static final int MIN_IN_ALL = 16;
 
     private final List<List<NodeClient>> byNode;
+    private final List<InetSocketAddress> addresses;
     private final IntPredicate isPlayed;
+    private final boolean addsTrips;
 
+    /** @param addsTrips whether the runner must add the way from a device's site to a node's, which no real network does for it */
     public Connections(
-            Function<InetSocketAddress, NodeClient> connect, List<InetSocketAddress> nodes, IntPredicate isPlayed) {
+            Function<Endpoint, NodeClient> connect, List<Endpoint> nodes, IntPredicate isPlayed, boolean addsTrips) {
+ this.addsTrips = addsTrips;
+ addresses = nodes.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
         this.isPlayed = isPlayed;
         int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
         // Played nodes share addresses, and so connections.
-        var byAddress = new HashMap<InetSocketAddress, List<NodeClient>>();
+        var byAddress = new HashMap<Endpoint, List<NodeClient>>();
         byNode = nodes.stream()
                 .map(address -> byAddress.computeIfAbsent(
                         address,
@@ -33,6 +40,14 @@ public final class Connections {
                                 .limit(each)
                                 .toList()))
                 .toList();
+    }
+
+    boolean addsTrips() {
+        return addsTrips;
+    }
+
+    InetSocketAddress addressOf(int node) {
+        return addresses.get(node);
     }
 
     public boolean isPlayed(int node) {

@@ -1,5 +1,9 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.lab.crowd.NodeApi;
+import coop.tidewater.lab.device.Devices;
+import java.util.Optional;
+
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Performance;
@@ -39,12 +43,14 @@ public final class Driver implements AutoCloseable {
     private final Stage stage;
     private final ClientHistory history;
     private final Connections connections;
+    private final Optional<Devices> devices;
     private final ExecutorService signers = Executors.newFixedThreadPool(
             Math.min(MAX_SIGNERS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("signer-", 0).daemon().factory());
     private final Prompter prompter;
 
-    public Driver(Stage stage, Connections connections, ClientHistory history) {
+    public Driver(Stage stage, Connections connections, Optional<Devices> devices, ClientHistory history) {
+ this.devices = devices;
         this.stage = stage;
         this.history = history;
         this.connections = connections;
@@ -60,7 +66,10 @@ public final class Driver implements AutoCloseable {
             throws InterruptedException {
         Workload workload = stage.workload();
         Loop loop = new Loop(clock, signers);
-        Clients clients = new Clients(stage, loop, new SocketNodes(connections, loop), history);
+        var shared = new SocketNodes(connections, loop);
+ Optional<DeviceNodes> withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
+ NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
+ Clients clients = new Clients(stage, loop, nodes, history);
         List<FaultProbe> probes = probes(faults, clients, onServed);
         reportProgress(loop, clients.tally(), PROGRESS_PERIOD_SECONDS, progress);
 
@@ -83,6 +92,7 @@ public final class Driver implements AutoCloseable {
                 throw new InterruptedException("the run was interrupted");
             }
         }
+        withDevices.ifPresent(used -> clients.tally().counts().putAll(used.counts()));
         return new Performance(
                 clients.tally(),
                 clients.payouts(),

@@ -1,5 +1,9 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.proof.Receipt;
+
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.StaleAnswerException;
@@ -16,8 +20,7 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
         tell(
                 connections.to(node).submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
-                receipt -> new Reply.Receipted(
-                        receipt.position(), receipt.outcome(), receipt.block().header()),
+                SocketNodes::replyFor,
                 node,
                 listener);
     }
@@ -26,7 +29,7 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
         tell(
                 connections.to(node).read(query, minPosition),
-                reading -> new Reply.Value(reading.block(), reading.value().isEmpty()),
+                SocketNodes::replyFor,
                 node,
                 listener);
     }
@@ -36,16 +39,35 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
         return connections.isPlayed(node);
     }
 
-    private <T> void tell(CompletableFuture<T> request, Function<T, Reply> asReply, int node, Listener listener) {
+    /** @param asReply may find that the answer fails its checks */
+    <T> void tell(CompletableFuture<T> request, Function<T, Reply> asReply, int node, Listener listener) {
         var _ = request.handle((value, failure) -> {
-            tell(failure == null ? asReply.apply(value) : replyFor((LedgerException) failure), node, listener);
+            tell(failure == null ? checked(value, asReply) : replyFor((LedgerException) failure), node, listener);
             return null;
         });
     }
 
-    private void tell(Reply reply, int node, Listener listener) {
+    void tell(Reply reply, int node, Listener listener) {
         double seconds = loop.seconds();
         loop.execute(() -> listener.hear(reply, node, seconds));
+    }
+
+    static Reply replyFor(Receipt receipt) {
+        return new Reply.Receipted(receipt.position(), receipt.outcome(), receipt.block().header());
+    }
+
+    static Reply replyFor(Reading<?> reading) {
+        return new Reply.Value(reading.block(), reading.value().isEmpty());
+    }
+
+    private static <T> Reply checked(T value, Function<T, Reply> asReply) {
+        try {
+            return asReply.apply(value);
+        } catch (LedgerException failure) {
+            return replyFor(failure);
+        } catch (RuntimeException unproved) {
+            return new Reply.Failed(new Problem(Problem.Code.FORGED, String.valueOf(unproved.getMessage())));
+        }
     }
 
     private static Reply replyFor(LedgerException failure) {

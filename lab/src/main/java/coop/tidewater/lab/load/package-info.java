@@ -3,7 +3,7 @@
  *
  * <pre>
  * Time      RunClock, Loop, Prompter
- * Sockets   Connections, SocketNodes
+ * Sockets   Connections, SocketNodes, DeviceNodes, Sockets
  * </pre>
  */
 package coop.tidewater.lab.load;

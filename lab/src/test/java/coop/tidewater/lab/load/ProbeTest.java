@@ -1,5 +1,7 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Endpoint;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.Transport;
@@ -70,7 +72,7 @@ class ProbeTest {
             Hash network = node.ledger.genesis().hash();
             var verifier = new Verifier(network);
             var connections = new Connections(
-                    address -> transport.connect(address, verifier), List.of(node.api.address()), _ -> false);
+                    address -> transport.connect(address, verifier), List.of(Endpoint.plain(node.api.address())), _ -> false, false);
             var stage = new Stage(
                     CAST,
                     FaultPlan.of(CAST.population()),

@@ -1,0 +1,164 @@
+package coop.tidewater.lab.device;
+
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.crowd.KeptConnections;
+import io.netty.channel.EventLoop;
+import coop.tidewater.protocol.api.Problem;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import io.netty.util.NetUtil;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The connections of the devices on one thread. HTTP/1.1 carries one request at a time, so a device whose connections to a node
+ * are all busy opens another.
+ */
+final class DevicePool {
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
+    private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+    /** Devices' addresses are 127.128.0.0 and up. */
+    private static final int FIRST_ADDRESS = 0x7f80_0000;
+
+    private static final int ADDRESSES = 0x7f_ffff;
+
+    private record Destination(int member, InetSocketAddress node) {}
+
+    private final EventLoop loop;
+    private final SslContext tls;
+    private final Verifier verifier;
+    private final int maxSockets;
+    private final Map<Destination, Deque<DeviceConnection>> idleByDestination = new HashMap<>();
+    private final SequencedMap<DeviceConnection, Destination> longestIdleFirst = new LinkedHashMap<>();
+    private final LongAdder opened = new LongAdder();
+    private int sockets;
+
+    DevicePool(EventLoop loop, SslContext tls, Verifier verifier, int maxSockets) {
+        this.loop = loop;
+        this.tls = tls;
+        this.verifier = verifier;
+        this.maxSockets = maxSockets;
+        var _ = loop.scheduleWithFixedDelay(this::closeUnused, 1, 1, TimeUnit.SECONDS);
+    }
+
+    long opened() {
+        return opened.sum();
+    }
+
+    /** From any thread. */
+    void send(DeviceRequest request) {
+        loop.execute(() -> {
+            Deque<DeviceConnection> idle = idleByDestination.get(destinationOf(request));
+            if (idle == null) {
+                reconnect(request);
+            } else {
+                DeviceConnection kept = idle.getLast();
+                forget(kept);
+                after(request, 0.5, () -> kept.send(request));
+            }
+        });
+    }
+
+    /** The trips of both handshakes and of the request are waited out first, and the real handshake then takes what it takes. */
+    void reconnect(DeviceRequest request) {
+        after(request, KeptConnections.HANDSHAKE_ROUND_TRIPS + 0.5, () -> connect(request));
+    }
+
+    /** The connection is free again once the answer has come all the way back. */
+    void answered(DeviceConnection connection, DeviceRequest request, Runnable arrival) {
+        after(request, 0.5, () -> {
+            if (connection.isOpen()) {
+                idleByDestination.computeIfAbsent(destinationOf(request), _ -> new ArrayDeque<>(1)).add(connection);
+                longestIdleFirst.put(connection, destinationOf(request));
+            }
+            arrival.run();
+        });
+    }
+
+    void after(DeviceRequest request, double roundTrips, Runnable task) {
+        var _ = loop.schedule(task, (long) (request.roundTripMillis() * roundTrips * 1e3), TimeUnit.MICROSECONDS);
+    }
+
+    private void connect(DeviceRequest request) {
+        while (sockets >= maxSockets && !longestIdleFirst.isEmpty()) {
+            closeLongestIdle();
+        }
+        var connection = new DeviceConnection(this, verifier);
+        ChannelFuture dialled = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(
+                                tls.newHandler(channel.alloc()),
+                                new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
+                                connection);
+                    }
+                })
+                .connect(request.node(), addressOf(request));
+        sockets++;
+        dialled.addListener(_ -> {
+            if (dialled.isSuccess()) {
+                opened.increment();
+                dialled.channel().closeFuture().addListener(_ -> {
+                    sockets--;
+                    forget(connection);
+                });
+                connection.send(request);
+            } else {
+                sockets--;
+                after(request, 0.5, () -> request.response().completeExceptionally(
+                        new LedgerException(Problem.Code.UNREACHABLE, String.valueOf(dialled.cause().getMessage()))));
+            }
+        });
+    }
+
+    private void closeUnused() {
+        while (!longestIdleFirst.isEmpty() && longestIdleFirst.firstEntry().getKey().idleSeconds() > KeptConnections.KEPT_SECONDS) {
+            closeLongestIdle();
+        }
+    }
+
+    private void closeLongestIdle() {
+        DeviceConnection oldest = longestIdleFirst.firstEntry().getKey();
+        forget(oldest);
+        oldest.close();
+    }
+
+    private void forget(DeviceConnection connection) {
+        Destination destination = longestIdleFirst.remove(connection);
+        if (destination != null) {
+            idleByDestination.computeIfPresent(destination, (_, idle) -> idle.remove(connection) && idle.isEmpty() ? null : idle);
+        }
+    }
+
+    private static Destination destinationOf(DeviceRequest request) {
+        return new Destination(request.member(), request.node());
+    }
+
+    /** A node on another machine can be reached only from this machine's address. */
+    private static InetSocketAddress addressOf(DeviceRequest request) {
+        if (!request.node().getAddress().isLoopbackAddress()) {
+            return new InetSocketAddress(0);
+        }
+        return new InetSocketAddress(InetAddress.ofLiteral(NetUtil.intToIpAddress(FIRST_ADDRESS + request.member() % ADDRESSES)), 0);
+    }
+}

@@ -1,0 +1,23 @@
+package coop.tidewater.lab.device;
+
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One request of one member's device to one node.
+ *
+ * @param roundTripMillis what the runner adds for the way from the device's site to the node and back
+ * @param onTaken present if the node is to acknowledge it
+ * @param response completes with a response whose anchor, if it has one, holds; or with a {@link LedgerException}
+ */
+public record DeviceRequest(
+        int member,
+        InetSocketAddress node,
+        int roundTripMillis,
+        Request request,
+        Optional<Runnable> onTaken,
+        CompletableFuture<Response> response) {}

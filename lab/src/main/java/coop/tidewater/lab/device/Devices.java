@@ -1,0 +1,42 @@
+package coop.tidewater.lab.device;
+
+import coop.tidewater.client.Verifier;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** All of a share's devices, spread over a few threads, with as many sockets between them as this process can spare. */
+public final class Devices implements AutoCloseable {
+    private static final int MAX_THREADS = 8;
+
+    private final EventLoopGroup threads;
+    private final List<DevicePool> pools;
+
+    public Devices(Verifier verifier, int sockets) {
+        int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+        threads = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("device", true), NioIoHandler.newFactory());
+        SslContext tls = BenchTls.nativeContext();
+        pools = Stream.generate(() -> new DevicePool(threads.next(), tls, verifier, sockets / count))
+                .limit(count)
+                .toList();
+    }
+
+    /** From any thread. */
+    public void send(DeviceRequest request) {
+        pools.get(request.member() % pools.size()).send(request);
+    }
+
+    public long connectionsOpened() {
+        return pools.stream().mapToLong(DevicePool::opened).sum();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

@@ -1,0 +1,109 @@
+package coop.tidewater.lab.load;
+
+import coop.tidewater.client.Checks;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.crowd.KeptConnections;
+import coop.tidewater.lab.crowd.NodeApi;
+import coop.tidewater.lab.crowd.Reply;
+import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.device.DeviceRequest;
+import coop.tidewater.lab.device.Devices;
+import coop.tidewater.lab.wan.Sites;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Query;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The nodes where some members have devices: those reach a real node over HTTPS, and a played one with only the delays modelled. */
+final class DeviceNodes implements NodeApi {
+    private final SocketNodes shared;
+    private final Connections connections;
+    private final Devices devices;
+    private final Stage stage;
+    private final Loop loop;
+    private final KeptConnections modelled = new KeptConnections();
+ private long sent;
+ private long sentToPlayed;
+
+    DeviceNodes(SocketNodes shared, Devices devices, Stage stage) {
+        this.shared = shared;
+        this.connections = shared.connections();
+        this.loop = shared.loop();
+        this.devices = devices;
+        this.stage = stage;
+    }
+
+    @Override
+    public void submit(Action action, boolean isRepeat, int node, Listener listener) {
+        if (!stage.hasDevice(action.signer(), loop.seconds())) {
+            shared.submit(action, isRepeat, node, listener);
+            return;
+        }
+        if (isPlayed(node)) {
+            model(action.signer(), node, listener, delayed -> shared.submit(action, isRepeat, node, delayed));
+            return;
+        }
+        Optional<Runnable> onTaken = stage.variation().client() == ClientKind.LIBRARY
+                ? Optional.of(() -> shared.tell(new Reply.Taken(), node, listener))
+                : Optional.empty();
+        shared.tell(
+                send(action.signer(), node, new Request.Submit(action.toItem(), isRepeat), onTaken),
+                response -> SocketNodes.replyFor(Checks.submitted(action, response)),
+                node,
+                listener);
+    }
+
+    @Override
+    public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
+        if (!stage.hasDevice(reader, loop.seconds())) {
+            shared.read(reader, query, minPosition, node, listener);
+            return;
+        }
+        if (isPlayed(node)) {
+            model(reader, node, listener, delayed -> shared.read(reader, query, minPosition, node, delayed));
+            return;
+        }
+        shared.tell(
+                send(reader, node, new Request.Read(query, minPosition), Optional.empty()),
+                response -> SocketNodes.replyFor(Checks.reading(query, minPosition, response)),
+                node,
+                listener);
+    }
+
+    @Override
+    public void submitHostile(Action action, int node, Listener listener) {
+        shared.submitHostile(action, node, listener);
+    }
+
+    @Override
+    public boolean isPlayed(int node) {
+        return shared.isPlayed(node);
+    }
+
+    /** How many of the devices' requests went over sockets, and how many were only modelled. */
+    Map<String, Long> counts() {
+        return Map.of("devices' requests to real nodes", sent, "devices' requests to played nodes", sentToPlayed);
+    }
+
+    private CompletableFuture<Response> send(long member, int node, Request request, Optional<Runnable> onTaken) {
+        sent++;
+        var response = new CompletableFuture<Response>();
+        devices.send(new DeviceRequest((int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken, response));
+        return response;
+    }
+
+    private void model(long member, int node, Listener listener, Consumer<Listener> request) {
+        sentToPlayed++;
+        double oneWaySeconds = roundTripMillis(member, node) / 2e3;
+        int ways = modelled.opens(member, node, loop.seconds()) ? 2 * KeptConnections.HANDSHAKE_ROUND_TRIPS + 1 : 1;
+        loop.at(loop.seconds() + ways * oneWaySeconds, () -> request.accept((reply, _, seconds) ->
+                loop.at(seconds + oneWaySeconds, () -> listener.hear(reply, node, seconds + oneWaySeconds))));
+    }
+
+    private int roundTripMillis(long member, int node) {
+        return connections.addsTrips() ? Sites.roundTripMillis(stage.cast().homeOf((int) member), node) : 0;
+    }
+}
