@@ -29,19 +29,16 @@ final class Errands {
         open++;
         Pursuit pursuit = switch (stage.variation().client()) {
             case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
-            case LIBRARY -> new LibraryFailover(begin(account, kind, firstNode), stage.nodes());
+            case LIBRARY -> new LibraryFailover(policyOf(account).begin(kind, firstNode, nowMillis()), stage.nodes());
         };
         new Errand(this, timers, pursuit, task, dueSeconds + retry.giveUpSeconds()).poll();
     }
 
-    /** A device chooses even its first node by the library's policy. */
-    private Failover begin(long account, Failover.Kind kind, int firstNode) {
-        FailoverPolicy policy =
-                policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()));
-        long nowMillis = LibraryFailover.millis(timers.seconds());
-        return stage.hasDevice(account, timers.seconds())
-                ? policy.begin(kind, nowMillis)
-                : policy.begin(kind, firstNode, nowMillis);
+    /** A device with the library chooses even its first node. Any other client takes the one that the workload drew. */
+    int firstNode(long account, int drawnNode) {
+        return stage.variation().client() == ClientKind.LIBRARY && stage.hasDevice(account, timers.seconds())
+                ? policyOf(account).favourite(nowMillis())
+                : drawnNode;
     }
 
     int open() {
@@ -54,5 +51,13 @@ final class Errands {
 
     void ended() {
         open--;
+    }
+
+    private FailoverPolicy policyOf(long account) {
+        return policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()));
+    }
+
+    private long nowMillis() {
+        return LibraryFailover.millis(timers.seconds());
     }
 }

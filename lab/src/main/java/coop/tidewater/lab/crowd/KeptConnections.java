@@ -3,7 +3,7 @@ package coop.tidewater.lab.crowd;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** Which connections devices would have open, where they are only modelled: in the simulator, and to played nodes. */
+/** Which connections devices would have open, to nodes that the runner only plays. */
 public final class KeptConnections {
     /** One for TCP and one for TLS 1.3. */
     public static final int HANDSHAKE_ROUND_TRIPS = 2;
@@ -11,19 +11,12 @@ public final class KeptConnections {
     public static final double KEPT_SECONDS = 60;
 
     private final SequencedMap<Long, Double> lastUses = new LinkedHashMap<>();
-    private long opened;
 
     /** Notes a use, and says whether it needs a new connection. Time must not go back. */
     public boolean opens(long member, int node, double seconds) {
         while (!lastUses.isEmpty() && lastUses.firstEntry().getValue() < seconds - KEPT_SECONDS) {
             lastUses.pollFirstEntry();
         }
-        boolean isNew = lastUses.putLast(member << Short.SIZE | node, seconds) == null;
-        opened += isNew ? 1 : 0;
-        return isNew;
-    }
-
-    public long opened() {
-        return opened;
-    }
+        return lastUses.putLast(member << Short.SIZE | node, seconds) == null;
+        }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.crowd.KeptConnections;
+
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.ArrayList;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections of members' own devices. A new one takes a round trip for TCP and one for TLS, which the node works for. */
 final class DeviceConnections {
-    private static final long KEPT_MICROS = Micros.ofSeconds(60);
+    private static final long KEPT_MICROS = Micros.ofSeconds(KeptConnections.KEPT_SECONDS);
 
     private record Ends(long member, int node) {}
 
