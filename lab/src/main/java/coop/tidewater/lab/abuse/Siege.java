@@ -1,5 +1,7 @@
 package coop.tidewater.lab.abuse;
 
+import org.jspecify.annotations.Nullable;
+
 import coop.tidewater.lab.device.BenchTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -60,6 +62,7 @@ final class Siege {
     private long nextTurnNanos = System.nanoTime();
     private long linkFreeNanos = nextTurnNanos;
     private boolean isLifted;
+    private @Nullable RuntimeException failure;
 
     /** @param abuser its index in the workload, which gives it its addresses */
     Siege(Victim victim, Tactic tactic, int abuser, double megabitsPerSecond, EventLoop loop) {
@@ -88,7 +91,10 @@ final class Siege {
     Harm lift() {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            isLifted = true;
+                            if (failure != null) {
+ throw failure;
+ }
+ isLifted = true;
                             var harm = new Harm(Map.copyOf(counts), tactic.actionIds());
                             List.copyOf(open).forEach(Channel::close);
                             return harm;
@@ -115,7 +121,12 @@ final class Siege {
         }
         long nowNanos = System.nanoTime();
         while (!turns.isEmpty() && nextTurnNanos <= nowNanos && linkFreeNanos <= nowNanos + TICK_NANOS) {
-            turns.remove().run();
+            try {
+ turns.remove().run();
+ } catch (RuntimeException bug) {
+ // An abuser that stops unnoticed would make the nodes look better than they are.
+ failure = bug;
+ }
         }
         var _ = loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
     }

@@ -90,9 +90,7 @@ final class ClientMachine implements AutoCloseable {
                 Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
         connections = new Connections(
-                address -> client == ClientKind.LIBRARY
-                        ? transport.connectAcknowledged(address, verifier)
-                        : transport.connect(address, verifier),
+transport, verifier, client,
                 endpoints.stream().map(NodeAccess::forClients).toList(),
                 node -> endpoints.get(node).direct().isEmpty(), addsTrips);
  double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;

@@ -40,16 +40,16 @@ final class PlanOptions {
 
     /** It takes seconds for millions of members. */
     BenchPlan plan() {
-        BenchPlan plan = BenchPlan.of(unscaled(), scaling(), nodes());
+        BenchPlan plan = BenchPlan.of(Workload.read(workload), scaling(), nodes());
         return fullQuotas ? plan.withFullQuotas() : plan;
     }
 
     String networkName() {
-        return BenchPlan.networkName(scaling().apply(unscaled()), nodes());
+        return BenchPlan.networkName(scaling().apply(Workload.read(workload)), nodes());
     }
 
     boolean hasDevices() {
- return unscaled().hasDevices();
+ return Workload.read(workload).hasDevices();
  }
 
     int nodes() {
@@ -62,13 +62,5 @@ final class PlanOptions {
     private Scaling scaling() {
         OptionalDouble state = stateGigabytes == null ? OptionalDouble.empty() : OptionalDouble.of(stateGigabytes);
         return new Scaling(rateFactor, memberFactor, timeFactor, state);
-    }
-
-    private Workload unscaled() {
-        Workload unscaled = Workload.read(workload);
-        if (unscaled.hasBulkPayments()) {
-            throw new WorkloadException(workload + ": the runner does not support \"bulk\" batches yet");
-        }
-        return unscaled;
     }
 }

@@ -135,9 +135,10 @@ public final class Cast {
 
     /** What the rules must make of an honest person's action. */
     ClientHistory.Nature natureOf(Operation operation) {
+        boolean pays = operation instanceof Operation.Transfer || operation instanceof Operation.PayBatch;
         boolean mayBeRejected = operation instanceof Operation.Join
                 || operation instanceof Operation.Erase
-                || (operation instanceof Operation.Transfer && peoplesCredits < Population.STARTING_CREDITS);
+                || (pays && peoplesCredits < Population.STARTING_CREDITS);
         return mayBeRejected ? ClientHistory.Nature.MAY_BE_REJECTED : ClientHistory.Nature.MUST_SUCCEED;
     }
 

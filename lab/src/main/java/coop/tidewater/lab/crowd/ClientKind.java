@@ -1,5 +1,8 @@
 package coop.tidewater.lab.crowd;
 
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+
 import java.util.Locale;
 
 /** How a client decides when to ask again, and whom. */
@@ -8,6 +11,11 @@ public enum ClientKind {
     FIXED,
     /** By the policy that the client libraries ship. */
     LIBRARY;
+
+    /** A bulk payment always fails over as the library does. */
+    public boolean wantsAcknowledgementOf(Action action) {
+        return this == LIBRARY || action.operation() instanceof Operation.PayBatch;
+    }
 
     /** As on the command line. */
     @Override

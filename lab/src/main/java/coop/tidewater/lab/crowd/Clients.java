@@ -36,11 +36,12 @@ public final class Clients {
                     coop++) {
                 if (stage.share()
                         .owns(stage.cast().homeOf(stage.cast().population().treasuryOf(coop)))) {
-                    payRuns.add(new PayRun(stage, timers, recorder, errands, batch, coop));
+                    PayRun run = batches.get(batch).bulk() ? new BulkPayments(stage, timers, recorder, errands, batch, coop) : new SinglePayments(stage, timers, recorder, errands, batch, coop);
+ payRuns.add(run);
+ timers.at(batches.get(batch).atSeconds(), run::begin);
                 }
             }
         }
-        payRuns.forEach(PayRun::schedule);
     }
 
     public void perform(Cue cue) {

@@ -26,12 +26,16 @@ final class Errands {
     }
 
     void start(long account, Failover.Kind kind, double dueSeconds, Retry retry, int firstNode, Errand.Task task) {
-        open++;
         Pursuit pursuit = switch (stage.variation().client()) {
             case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
             case LIBRARY -> new LibraryFailover(policyOf(account).begin(kind, firstNode, nowMillis()), stage.nodes());
         };
-        new Errand(this, timers, pursuit, task, dueSeconds + retry.giveUpSeconds()).poll();
+        start(pursuit, dueSeconds + retry.giveUpSeconds(), task);
+    }
+
+    void start(Pursuit pursuit, double giveUpSeconds, Errand.Task task) {
+        open++;
+        new Errand(this, timers, pursuit, task, giveUpSeconds).poll();
     }
 
     /** A device with the library chooses even its first node. Any other client takes the one that the workload drew. */

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.crowd;
 
+import coop.tidewater.protocol.action.Operation;
+
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Placement;
 import coop.tidewater.protocol.action.Action;
@@ -132,7 +134,8 @@ final class Recorder {
         boolean isHonest = sent.nature() != ClientHistory.Nature.RACER && sent.nature() != ClientHistory.Nature.FORGED;
         if (isHonest && !refusedForQuota.get(sent.entry())) {
             refusedForQuota.set(sent.entry());
-            tally.count(Tally.REFUSED_FOR_QUOTA);
+            long payments = sent.action().operation() instanceof Operation.PayBatch batch ? batch.rows().size() : 1;
+ tally.counts().merge(Tally.REFUSED_FOR_QUOTA, payments, Long::sum);
         }
     }
 

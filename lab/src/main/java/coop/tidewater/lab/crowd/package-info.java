@@ -5,7 +5,7 @@
  * <pre>
  * What is played    Stage, Cast, Share, CastFounding, Variation, ClientKind, ClientOption
  * What falls due    Arrivals, Cue
- * The clients       Crowd, PayRun, Window, Probe, KeptConnections
+ * The clients       Crowd, PayRun, SinglePayments, Window, BulkPayments, Probe, KeptConnections
  * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover
  * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance
  * </pre>

@@ -1,5 +1,10 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.protocol.action.Action;
+
 import coop.tidewater.client.Endpoint;
 
 import coop.tidewater.client.NodeClient;
@@ -19,27 +24,23 @@ import java.util.stream.Stream;
 public final class Connections {
     private static final int MIN_IN_ALL = 16;
 
-    private final List<List<NodeClient>> byNode;
+    private final ClientKind client;
+    private final List<List<NodeClient>> plain;
+    /** On these a node acknowledges each action. Like the others, they are opened only when first used. */
+    private final List<List<NodeClient>> acknowledged;
+
     private final List<InetSocketAddress> addresses;
     private final IntPredicate isPlayed;
     private final boolean addsTrips;
 
-    /** @param addsTrips whether the runner must add the way from a device's site to a node's, which no real network does for it */
-    public Connections(
-            Function<Endpoint, NodeClient> connect, List<Endpoint> nodes, IntPredicate isPlayed, boolean addsTrips) {
- this.addsTrips = addsTrips;
- addresses = nodes.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
+    /** @param addsTrips whether the runner must add the way from a device's site to a node's, as no real network does for it */
+    public Connections(Transport transport, Verifier verifier, ClientKind client, List<Endpoint> nodes, IntPredicate isPlayed, boolean addsTrips) {
+        this.client = client;
         this.isPlayed = isPlayed;
-        int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
-        // Played nodes share addresses, and so connections.
-        var byAddress = new HashMap<Endpoint, List<NodeClient>>();
-        byNode = nodes.stream()
-                .map(address -> byAddress.computeIfAbsent(
-                        address,
-                        _ -> Stream.generate(() -> connect.apply(address))
-                                .limit(each)
-                                .toList()))
-                .toList();
+        this.addsTrips = addsTrips;
+        addresses = nodes.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
+        acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier));
+        plain = client == ClientKind.LIBRARY ? acknowledged : byNode(nodes, node -> transport.connect(node, verifier));
     }
 
     boolean addsTrips() {
@@ -56,7 +57,7 @@ public final class Connections {
 
     /** How many have been opened so far, counting those that replaced lost ones. */
     public long opened() {
-        return byNode.stream()
+        return Stream.concat(plain.stream(), acknowledged.stream())
                 .flatMap(List::stream)
                 .distinct()
                 .mapToLong(NodeClient::connectionsOpened)
@@ -64,11 +65,27 @@ public final class Connections {
     }
 
     public NodeClient to(int node) {
-        List<NodeClient> all = allTo(node);
-        return all.get(Math.floorMod(System.nanoTime() / Driver.TURN.toNanos(), all.size()));
+        return inTurn(allTo(node));
+    }
+
+    NodeClient forSubmitting(Action action, int node) {
+        return client.wantsAcknowledgementOf(action) ? inTurn(acknowledged.get(node)) : to(node);
     }
 
     public List<NodeClient> allTo(int node) {
-        return byNode.get(node);
+        return plain.get(node);
+    }
+
+    private static NodeClient inTurn(List<NodeClient> all) {
+        return all.get(Math.floorMod(System.nanoTime() / Driver.TURN.toNanos(), all.size()));
+    }
+
+    private static List<List<NodeClient>> byNode(List<Endpoint> nodes, Function<Endpoint, NodeClient> connect) {
+        int each = Math.ceilDiv(MIN_IN_ALL, Set.copyOf(nodes).size());
+        // Played nodes share addresses, and so connections.
+        var byAddress = new HashMap<Endpoint, List<NodeClient>>();
+        return nodes.stream()
+                .map(address -> byAddress.computeIfAbsent(address, _ -> Stream.generate(() -> connect.apply(address)).limit(each).toList()))
+                .toList();
     }
 }

@@ -13,6 +13,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -46,7 +47,7 @@ final class DeviceNodes implements NodeApi {
             model(action.signer(), node, listener, delayed -> shared.submit(action, isRepeat, node, delayed));
             return;
         }
-        Optional<Runnable> onTaken = stage.variation().client() == ClientKind.LIBRARY
+        Optional<Runnable> onTaken = stage.variation().client().wantsAcknowledgementOf(action)
                 ? Optional.of(() -> shared.tell(new Reply.Taken(), node, listener))
                 : Optional.empty();
         shared.tell(

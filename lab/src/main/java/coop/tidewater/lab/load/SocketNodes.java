@@ -19,7 +19,7 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     @Override
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
         tell(
-                connections.to(node).submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
+                connections.forSubmitting(action, node).submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
                 SocketNodes::replyFor,
                 node,
                 listener);

@@ -193,8 +193,8 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private static Workload supported(Workload workload) {
-        if (workload.hasBulkPayments() || !workload.abusers().isEmpty()) {
-            throw new WorkloadException(workload.name() + ": the simulator has no bulk batches or abusers");
+        if (!workload.abusers().isEmpty()) {
+            throw new WorkloadException(workload.name() + ": the simulator has no abusers");
         }
         return workload;
     }

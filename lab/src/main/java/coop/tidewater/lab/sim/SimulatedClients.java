@@ -109,7 +109,7 @@ final class SimulatedClients implements Timers, NodeApi {
 
     private void submit(Action action, boolean isRepeat, boolean isDevice, int node, Listener listener) {
         Desk.Client client = clientFor(action.signer(), isDevice, node, listener);
-        Optional<Runnable> onTaken = plan.client() == ClientKind.LIBRARY
+        Optional<Runnable> onTaken = plan.client().wantsAcknowledgementOf(action)
                 ? Optional.of(() -> listener.hear(TAKEN, node, seconds()))
                 : Optional.empty();
         ask(

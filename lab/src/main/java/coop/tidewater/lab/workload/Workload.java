@@ -104,9 +104,7 @@ public record Workload(
         return phases.stream().anyMatch(phase -> phase.traffic().devices() > 0);
     }
 
-    public boolean hasBulkPayments() {
-        return batches.stream().anyMatch(Batch::bulk);
-    }
+    
 
     /** When the first abuser begins; infinite if there is none. */
     public double abuseSeconds() {

@@ -10,6 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+/** Half of the members have devices, so all of it runs over TLS, and newcomers must find room too. */
 class AbusersTest {
     @Test
     void everyAbuserDoesItsWorkAndNoNodeStops(@TempDir Path folder) throws IOException {
@@ -21,6 +22,8 @@ class AbusersTest {
         assertThat(report.get("given_up").asLong()).isZero();
         assertThat(report.get("refused_for_quota").asLong()).isZero();
         assertThat(report.at("/node_mbit_out_to_clients/max").asDouble()).isPositive();
+        assertThat(report.at("/counts/devices' requests to real nodes").asLong()).isPositive();
+        assertThat(report.get("connections_opened").asLong()).isGreaterThan(100);
         Map<String, JsonNode> achieved = new HashMap<>();
         report.get("abusers").forEach(abuser -> achieved.put(abuser.get("do").asString(), abuser.get("achieved")));
         Map.of(

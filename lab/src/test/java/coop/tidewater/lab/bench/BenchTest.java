@@ -27,7 +27,8 @@ class BenchTest {
         assertThat(report.at("/batches/0/paid").asLong())
                 .isPositive()
                 .isEqualTo(report.at("/batches/0/payees").asLong());
-        assertThat(report.get("promises").propertyNames())
+        assertThat(report.at("/batches/1/paid").asLong()).as("in bulk").isEqualTo(600);
+ assertThat(report.get("promises").propertyNames())
                 .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "P7", "credits_conserved");
         assertThat(report.get("faults"))
                 .hasSize(4)

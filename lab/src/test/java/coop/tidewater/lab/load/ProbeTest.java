@@ -72,7 +72,7 @@ class ProbeTest {
             Hash network = node.ledger.genesis().hash();
             var verifier = new Verifier(network);
             var connections = new Connections(
-                    address -> transport.connect(address, verifier), List.of(Endpoint.plain(node.api.address())), _ -> false, false);
+                    transport, verifier, ClientKind.FIXED, List.of(Endpoint.plain(node.api.address())), _ -> false, false);
             var stage = new Stage(
                     CAST,
                     FaultPlan.of(CAST.population()),
