@@ -1,14 +1,11 @@
 package coop.tidewater.lab.abuse;
 
 import coop.tidewater.lab.load.Sockets;
-
-import com.sun.management.UnixOperatingSystemMXBean;
 import coop.tidewater.lab.workload.Abuser;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

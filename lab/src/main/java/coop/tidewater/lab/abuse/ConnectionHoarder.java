@@ -42,7 +42,8 @@ final class ConnectionHoarder {
                 ConnectionHoarder.class.getName(),
                 String.valueOf(abuser),
                 from.toString(),
-                String.valueOf(seconds), String.valueOf(victims.getFirst().hasTls())));
+                String.valueOf(seconds),
+                String.valueOf(victims.getFirst().hasTls())));
         victims.forEach(victim ->
                 command.add(victim.api().getHostString() + ":" + victim.api().getPort()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -85,7 +86,8 @@ final class ConnectionHoarder {
         double seconds = Double.parseDouble(arguments[2]);
         List<Victim> victims = new ArrayList<>();
         for (String address : Arrays.copyOfRange(arguments, 4, arguments.length)) {
-            victims.add(new Victim(0, Address.parse(address).resolve(), Boolean.parseBoolean(arguments[3]), NodeLink.UNCAPPED));
+            victims.add(new Victim(
+                    0, Address.parse(address).resolve(), Boolean.parseBoolean(arguments[3]), NodeLink.UNCAPPED));
         }
         try (var campaign = new Campaign(
                 Integer.parseInt(arguments[0]), Abuser.Attack.CONNECTIONS, victims, _ -> new HeldConnections())) {

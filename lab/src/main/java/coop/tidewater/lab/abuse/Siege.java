@@ -1,12 +1,6 @@
 package coop.tidewater.lab.abuse;
 
-import org.jspecify.annotations.Nullable;
-
 import coop.tidewater.lab.device.BenchTls;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import java.util.Optional;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,18 +13,22 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One abuser's connections to one node, on one thread. Connections take turns to send, as fast as the abuser's rate and the
@@ -71,7 +69,7 @@ final class Siege {
         this.abuser = abuser;
         this.megabitsPerSecond = megabitsPerSecond;
         this.loop = loop;
- tls = victim.hasTls() ? Optional.of(BenchTls.nativeContext()) : Optional.empty();
+        tls = victim.hasTls() ? Optional.of(BenchTls.nativeContext()) : Optional.empty();
     }
 
     /** From any thread. */
@@ -92,9 +90,9 @@ final class Siege {
         return CompletableFuture.supplyAsync(
                         () -> {
                             if (failure != null) {
- throw failure;
- }
- isLifted = true;
+                                throw failure;
+                            }
+                            isLifted = true;
                             var harm = new Harm(Map.copyOf(counts), tactic.actionIds());
                             List.copyOf(open).forEach(Channel::close);
                             return harm;
@@ -122,11 +120,11 @@ final class Siege {
         long nowNanos = System.nanoTime();
         while (!turns.isEmpty() && nextTurnNanos <= nowNanos && linkFreeNanos <= nowNanos + TICK_NANOS) {
             try {
- turns.remove().run();
- } catch (RuntimeException bug) {
- // An abuser that stops unnoticed would make the nodes look better than they are.
- failure = bug;
- }
+                turns.remove().run();
+            } catch (RuntimeException bug) {
+                // An abuser that stops unnoticed would make the nodes look better than they are.
+                failure = bug;
+            }
         }
         var _ = loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
     }
@@ -161,7 +159,7 @@ final class Siege {
                     protected void initChannel(Channel channel) {
                         channel.pipeline().addLast(new Wire(line));
                         tls.ifPresent(secure -> channel.pipeline().addLast(secure.newHandler(channel.alloc())));
- line.addCodecsTo(channel.pipeline());
+                        line.addCodecsTo(channel.pipeline());
                         channel.pipeline().addLast(line);
                     }
                 })
@@ -246,7 +244,7 @@ final class Siege {
 
         private void readIfListening(ChannelHandlerContext context) {
             SslHandler secure = context.pipeline().get(SslHandler.class);
- if (line.listens() || (secure != null && !secure.handshakeFuture().isDone())) {
+            if (line.listens() || (secure != null && !secure.handshakeFuture().isDone())) {
                 context.read();
             }
         }

@@ -124,7 +124,9 @@ public final class BenchCommand implements Callable<Integer> {
                         Share.WHOLE,
                         client.kind(),
                         genesis.hash(),
-                        network.endpoints(), wide, findings,
+                        network.endpoints(),
+                        wide,
+                        findings,
                         output::progress);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);

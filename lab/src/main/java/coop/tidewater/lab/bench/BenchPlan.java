@@ -1,16 +1,15 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.device.BenchTls;
-import java.util.Optional;
-import javax.net.ssl.SSLContext;
-
 import coop.tidewater.lab.crowd.Cast;
+import coop.tidewater.lab.device.BenchTls;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.crypto.Hash;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /** All that follows from a workload, its scaling and the number of nodes. Every machine of a run works out the same. */
 record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQuotas) {

@@ -1,9 +1,5 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.device.Devices;
-import coop.tidewater.lab.load.Sockets;
-
-import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.abuse.Abusers;
@@ -24,9 +20,11 @@ import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Variation;
+import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.load.Connections;
 import coop.tidewater.lab.load.Driver;
 import coop.tidewater.lab.load.RunClock;
+import coop.tidewater.lab.load.Sockets;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.node.Niceness;
 import coop.tidewater.node.config.Address;
@@ -54,8 +52,8 @@ final class ClientMachine implements AutoCloseable {
     static final Duration LINGER = Duration.ofMillis(1);
 
     private static final int MAX_TRANSPORT_THREADS = 8;
-    /** Of those that are free at the start. The rest are for the proxy, and for requests beyond the limit, which never wait. */
-    private static final double SOCKETS_FOR_DEVICES = 0.7;
+    /** Of those that are free at the start. The rest are for the proxy and the shared connections. */
+    private static final double SOCKETS_FOR_DEVICES = 0.85;
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
@@ -79,7 +77,9 @@ final class ClientMachine implements AutoCloseable {
             Share share,
             ClientKind client,
             Hash network,
-            List<NodeAccess> endpoints, boolean addsTrips, Findings findings,
+            List<NodeAccess> endpoints,
+            boolean addsTrips,
+            Findings findings,
             Consumer<String> progress) {
         this.plan = plan;
         this.endpoints = endpoints;
@@ -90,11 +90,16 @@ final class ClientMachine implements AutoCloseable {
                 Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
         verifier = new Verifier(network);
         connections = new Connections(
-transport, verifier, client,
+                transport,
+                verifier,
+                client,
                 endpoints.stream().map(NodeAccess::forClients).toList(),
-                node -> endpoints.get(node).direct().isEmpty(), addsTrips);
- double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;
- devices = plan.workload().hasDevices() ? Optional.of(new Devices(verifier, Sockets.share(shareOfSockets))) : Optional.empty();
+                node -> endpoints.get(node).direct().isEmpty(),
+                addsTrips);
+        double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;
+        devices = plan.workload().hasDevices()
+                ? Optional.of(new Devices(verifier, Sockets.share(shareOfSockets)))
+                : Optional.empty();
         stage = new Stage(
                 plan.cast(),
                 plan.faults(),
@@ -158,8 +163,9 @@ transport, verifier, client,
         }
         firstEntries.add(history.size());
         progress.accept("checking %,d actions against the final order".formatted(history.size()));
-        long connectionsOpened = connections.opened() + devices.map(Devices::connectionsOpened).orElse(0L);
- devices.ifPresent(Devices::close);
+        long connectionsOpened =
+                connections.opened() + devices.map(Devices::connectionsOpened).orElse(0L);
+        devices.ifPresent(Devices::close);
         OrderCheck check = new OrderCheck(history, findings);
         ShareRecord.Order order = checkOrder(check, outages);
         watch.finish();
@@ -198,7 +204,8 @@ transport, verifier, client,
                 .map(api -> new Victim(
                         node,
                         new InetSocketAddress(api.host(), api.port()),
-                        plan.workload().hasDevices(), endpoints.get(node).link()));
+                        plan.workload().hasDevices(),
+                        endpoints.get(node).link()));
     }
 
     private static Map<String, Long> achieved(List<Harm> harms, OrderCheck check, int fromEntry, int toEntry) {

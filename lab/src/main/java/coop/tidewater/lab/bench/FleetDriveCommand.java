@@ -1,8 +1,5 @@
 package coop.tidewater.lab.bench;
 
-import java.util.Optional;
-import javax.net.ssl.SSLContext;
-
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -23,8 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,15 +1,12 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.device.BenchTls;
-import java.util.HashMap;
-
-import coop.tidewater.lab.liar.LyingNode;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.lab.device.BenchTls;
+import coop.tidewater.lab.liar.LyingNode;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.node.config.Address;
@@ -21,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -84,11 +82,16 @@ final class FleetNodeCommand implements Callable<Integer> {
     private record Founded(String purpose, int accounts, List<Integer> actors) {
         static Founded read(Path file) throws IOException {
             List<String> lines = Files.readAllLines(file);
-            return new Founded(lines.get(0), Integer.parseInt(lines.get(1)), lines.stream().skip(2).map(Integer::valueOf).toList());
+            return new Founded(
+                    lines.get(0),
+                    Integer.parseInt(lines.get(1)),
+                    lines.stream().skip(2).map(Integer::valueOf).toList());
         }
 
         void write(Path file) throws IOException {
-            List<String> lines = Stream.concat(Stream.of(purpose, accounts), actors.stream()).map(String::valueOf).toList();
+            List<String> lines = Stream.concat(Stream.of(purpose, accounts), actors.stream())
+                    .map(String::valueOf)
+                    .toList();
             Files.write(file, lines, CREATE, WRITE, SYNC);
         }
     }
@@ -113,8 +116,8 @@ final class FleetNodeCommand implements Callable<Integer> {
 
     /** A node that cannot be given its cues is stopped, or the run would seem to have had faults that it had not. */
     private void direct(Process node) {
- try {
- Part part = Part.of(planOptions.plan(), index);
+        try {
+            Part part = Part.of(planOptions.plan(), index);
             RunClock clock = RunClock.startingAt(Instant.ofEpochSecond(awaitStart()));
             for (Timeline.Step step : part.steps()) {
                 clock.sleepUntil(step.seconds());
@@ -141,35 +144,35 @@ final class FleetNodeCommand implements Callable<Integer> {
 
     private Launch prepare() throws IOException {
         String networkName = planOptions.networkName();
- int nodes = planOptions.nodes();
- if (index < 0 || index >= nodes) {
+        int nodes = planOptions.nodes();
+        if (index < 0 || index >= nodes) {
             throw new WorkloadException("--index must be from 0 to " + (nodes - 1));
         }
         List<Integer> here = IntStream.range(0, nodes)
                 .filter(node -> hosts.areTogether(node, index))
                 .boxed()
                 .toList();
-        List<Address> peers =
-                IntStream.range(0, nodes).mapToObj(hosts::peer).toList();
+        List<Address> peers = IntStream.range(0, nodes).mapToObj(hosts::peer).toList();
         String purpose = "nodes %s of %s at %s".formatted(here, networkName, peers);
         Path marker = Files.createDirectories(folder).resolve("founded");
         Map<String, String> settings = new HashMap<>();
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
                 var _ = lock.lock()) {
             if (planOptions.hasDevices()) {
- settings.putAll(BenchTls.issueInto(folder));
- }
+                settings.putAll(BenchTls.issueInto(folder));
+            }
             if (!Files.exists(marker)) {
                 found(purpose, here, peers).write(marker);
- sync(folder);
- // Founding held every member's key. The node is about to need that memory.
- System.gc();
- }
- }
- Founded founded = Founded.read(marker);
- if (!founded.purpose().equals(purpose)) {
- throw new WorkloadException(folder + " was founded for other nodes, or for another run: use an empty folder");
- }
+                sync(folder);
+                // Founding held every member's key. The node is about to need that memory.
+                System.gc();
+            }
+        }
+        Founded founded = Founded.read(marker);
+        if (!founded.purpose().equals(purpose)) {
+            throw new WorkloadException(
+                    folder + " was founded for other nodes, or for another run: use an empty folder");
+        }
         settings.putAll(nodeOptions.settings());
         NetworkFolder network = new NetworkFolder(folder);
         network.node(index)
@@ -189,7 +192,7 @@ final class FleetNodeCommand implements Callable<Integer> {
     }
 
     private Founded found(String purpose, List<Integer> here, List<Address> peers) throws IOException {
- BenchPlan plan = planOptions.plan();
+        BenchPlan plan = planOptions.plan();
         Founder founder = new Founder(plan);
         Genesis genesis = founder.found(foundingState(), peers);
         for (int node : here) {
@@ -197,8 +200,13 @@ final class FleetNodeCommand implements Callable<Integer> {
                     .found(genesis, node, founder.keysOf(node), hosts.api(node), hosts.peer(node), Map.of());
         }
         sync(foundingState());
- sync(folder);
- return new Founded(purpose, plan.cast().accounts(), here.stream().filter(node -> !Part.of(plan, node).steps().isEmpty()).toList());
+        sync(folder);
+        return new Founded(
+                purpose,
+                plan.cast().accounts(),
+                here.stream()
+                        .filter(node -> !Part.of(plan, node).steps().isEmpty())
+                        .toList());
     }
 
     private Path foundingState() {

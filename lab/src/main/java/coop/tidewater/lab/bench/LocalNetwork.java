@@ -2,9 +2,6 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.lab.device.BenchTls;
-import java.net.InetSocketAddress;
-import javax.net.ssl.SSLContext;
-
 import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.wan.NetworkState;
@@ -16,6 +13,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 
 /** A plan's nodes as processes on this machine. Only the links that the plan will disturb go through the proxy. */
 final class LocalNetwork implements AutoCloseable {
@@ -71,9 +70,9 @@ final class LocalNetwork implements AutoCloseable {
             Address api = ports.get(plan.nodes() + node);
             Map<String, String> settings = detours(node, peerAddresses);
             if (tls.isPresent() && node < realNodes) {
- settings.putAll(BenchTls.issueInto(scratch.path()));
-}
- settings.putAll(options.settings(crowding));
+                settings.putAll(BenchTls.issueInto(scratch.path()));
+            }
+            settings.putAll(options.settings(crowding));
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             if (node >= realNodes) {
                 toPlay.add(NodeConfig.read(home.configFile()));
@@ -81,16 +80,18 @@ final class LocalNetwork implements AutoCloseable {
             }
             List<String> command = new ArrayList<>(cores.prefix(node));
             command.addAll(options.command(
-                    home, options.heapMegabytes(plan.cast().accounts(), realNodes), cores.perNode(), crowding.javaOptions(home.path())));
+                    home,
+                    options.heapMegabytes(plan.cast().accounts(), realNodes),
+                    cores.perNode(),
+                    crowding.javaOptions(home.path())));
             nodes.add(new LocalNode(home, Part.of(plan, node).command(command), scratch, onCrash));
             if (shim != null && suffers(node, Fault.PowerLoss.class)) {
                 nodes.getLast().noteSyncs(shim);
             }
             boolean isSlowed = suffers(node, Fault.Slow.class);
             InetSocketAddress door = isSlowed ? proxy.open(NetworkState.CLIENTS, node, api.resolve()) : api.resolve();
- endpoints.add(new NodeAccess(new Endpoint(door.getHostString(), door.getPort(), tls),
-                    Optional.of(api),
-                    proxy.linkOf(node)));
+            endpoints.add(new NodeAccess(
+                    new Endpoint(door.getHostString(), door.getPort(), tls), Optional.of(api), proxy.linkOf(node)));
         }
         if (!toPlay.isEmpty()) {
             var others = new PlayedNodes(genesis, toPlay, wide, plan.workload().random("played nodes"), onCrash);

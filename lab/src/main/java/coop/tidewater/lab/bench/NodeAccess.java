@@ -1,13 +1,11 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.client.Endpoint;
-import javax.net.ssl.SSLContext;
-
 import coop.tidewater.lab.wan.NodeLink;
 import coop.tidewater.node.config.Address;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /**
  * A node's API.

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.report.NodeUsage;
-import coop.tidewater.node.config.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -21,6 +20,9 @@ import java.util.regex.Pattern;
 final class NodeMeter {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration COMEBACK_PERIOD = Duration.ofMillis(200);
+    /** A node may serve some time before it votes, and the run may be over by then. */
+    private static final int MAX_OVERTIME_SAMPLES = 150;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Pattern THREAD_SECONDS =
             Pattern.compile("commons_thread_cpu_seconds_total\\{thread=\"(.*)\"} (\\S+)");
@@ -46,9 +48,7 @@ final class NodeMeter {
         this.http = http;
         this.clock = clock;
         this.faultEndSeconds = faultEndSeconds;
-        request = HttpRequest.newBuilder(metrics)
-                .timeout(TIMEOUT)
-                .build();
+        request = HttpRequest.newBuilder(metrics).timeout(TIMEOUT).build();
         thread = Thread.ofVirtual().start(this::watch);
     }
 
@@ -56,7 +56,7 @@ final class NodeMeter {
         requested.release();
     }
 
-    /** Takes a last sample, and stops. */
+    /** Takes a last sample, and stops: at once, unless the node has yet to vote after a fault. */
     void stop() {
         isStopping = true;
         sampleNow();
@@ -75,7 +75,8 @@ final class NodeMeter {
     private void watch() {
         try {
             sample();
-            while (!isStopping) {
+            for (int overtime = 0;
+                    !isStopping || (answeredLast && isComingBack() && overtime++ < MAX_OVERTIME_SAMPLES); ) {
                 var _ = requested.tryAcquire(
                         (isComingBack() ? COMEBACK_PERIOD : PERIOD).toMillis(), TimeUnit.MILLISECONDS);
                 sample();

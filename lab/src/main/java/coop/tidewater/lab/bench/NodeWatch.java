@@ -1,7 +1,5 @@
 package coop.tidewater.lab.bench;
 
-import java.net.URI;
-
 import coop.tidewater.lab.check.NodeCheck;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.load.RunClock;
@@ -10,6 +8,7 @@ import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.node.config.Address;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +27,9 @@ final class NodeWatch implements AutoCloseable {
     NodeWatch(BenchPlan plan, NodeCheck check) {
         this.plan = plan;
         this.check = check;
- HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
- plan.newTls().ifPresent(builder::sslContext);
- http = builder.build();
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        plan.newTls().ifPresent(builder::sslContext);
+        http = builder.build();
     }
 
     void begin(int node, Address api, RunClock clock) {
@@ -38,7 +37,13 @@ final class NodeWatch implements AutoCloseable {
                 .filter(fault -> !fault.lies())
                 .map(Fault::endSeconds)
                 .toList();
-        meters.put(node, new NodeMeter(http, URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + "/metrics"), clock, faultEnds));
+        meters.put(
+                node,
+                new NodeMeter(
+                        http,
+                        URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + "/metrics"),
+                        clock,
+                        faultEnds));
     }
 
     void sampleNow(int node) {

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.client.Endpoint;
-
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
@@ -13,7 +12,6 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -49,8 +49,8 @@ final class PlanOptions {
     }
 
     boolean hasDevices() {
- return Workload.read(workload).hasDevices();
- }
+        return Workload.read(workload).hasDevices();
+    }
 
     int nodes() {
         if (nodes < 1 || nodes > Roster.MAX_SEATS) {

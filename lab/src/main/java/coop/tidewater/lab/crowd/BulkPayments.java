@@ -42,10 +42,15 @@ final class BulkPayments implements PayRun {
         treasury = stage.cast().population().treasuryOf(coop);
         payees = stage.cast().population().membersOf(coop);
         atSeconds = workload.batches().get(batch).atSeconds();
-        giveUpSeconds = workload.phases().get(workload.phaseAt(atSeconds)).traffic().retry().giveUpSeconds();
+        giveUpSeconds = workload.phases()
+                .get(workload.phaseAt(atSeconds))
+                .traffic()
+                .retry()
+                .giveUpSeconds();
         lastReceiptSeconds = atSeconds;
         int seed = stage.random("batch %d of co-op %d".formatted(batch, coop)).nextInt();
-        policy = new FailoverPolicy(stage.nodes(), 0, Patience.BULK.askAnotherAfter().toMillis(), seed);
+        policy = new FailoverPolicy(
+                stage.nodes(), 0, Patience.BULK.askAnotherAfter().toMillis(), seed);
     }
 
     @Override
@@ -54,7 +59,9 @@ final class BulkPayments implements PayRun {
             timers.compute(
                     () -> new PaymentRun(
                             "batch " + batch,
-                            Arrays.stream(payees).mapToObj(payee -> new Operation.Transfer(payee, 1)).toList()),
+                            Arrays.stream(payees)
+                                    .mapToObj(payee -> new Operation.Transfer(payee, 1))
+                                    .toList()),
                     this::topUp);
         }
     }

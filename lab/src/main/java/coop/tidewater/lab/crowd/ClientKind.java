@@ -2,7 +2,6 @@ package coop.tidewater.lab.crowd;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-
 import java.util.Locale;
 
 /** How a client decides when to ask again, and whom. */

@@ -36,9 +36,11 @@ public final class Clients {
                     coop++) {
                 if (stage.share()
                         .owns(stage.cast().homeOf(stage.cast().population().treasuryOf(coop)))) {
-                    PayRun run = batches.get(batch).bulk() ? new BulkPayments(stage, timers, recorder, errands, batch, coop) : new SinglePayments(stage, timers, recorder, errands, batch, coop);
- payRuns.add(run);
- timers.at(batches.get(batch).atSeconds(), run::begin);
+                    PayRun run = batches.get(batch).bulk()
+                            ? new BulkPayments(stage, timers, recorder, errands, batch, coop)
+                            : new SinglePayments(stage, timers, recorder, errands, batch, coop);
+                    payRuns.add(run);
+                    timers.at(batches.get(batch).atSeconds(), run::begin);
                 }
             }
         }

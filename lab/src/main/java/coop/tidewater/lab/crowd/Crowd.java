@@ -45,8 +45,10 @@ final class Crowd {
     void perform(Cue cue) {
         tally.lateness().add(timers.seconds() - cue.due().seconds());
         switch (cue) {
-            case Cue.Submit(Due due, Action action, int node) -> submit(new Cue.Submit(due, action, errands.firstNode(action.signer(), node)));
-            case Cue.Read(Due due, int signer, Query<?> query, int node) -> read(new Cue.Read(due, signer, query, errands.firstNode(signer, node)));
+            case Cue.Submit(Due due, Action action, int node) ->
+                submit(new Cue.Submit(due, action, errands.firstNode(action.signer(), node)));
+            case Cue.Read(Due due, int signer, Query<?> query, int node) ->
+                read(new Cue.Read(due, signer, query, errands.firstNode(signer, node)));
             case Cue.Forgery forgery -> {
                 tally.count("hostile: bad signature");
                 recorder.submit(recorder.enter(forgery.action(), Nature.FORGED), forgery.node());

@@ -18,5 +18,5 @@ public final class KeptConnections {
             lastUses.pollFirstEntry();
         }
         return lastUses.putLast(member << Short.SIZE | node, seconds) == null;
-        }
+    }
 }

@@ -1,10 +1,9 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.protocol.action.Operation;
-
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Placement;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -134,8 +133,10 @@ final class Recorder {
         boolean isHonest = sent.nature() != ClientHistory.Nature.RACER && sent.nature() != ClientHistory.Nature.FORGED;
         if (isHonest && !refusedForQuota.get(sent.entry())) {
             refusedForQuota.set(sent.entry());
-            long payments = sent.action().operation() instanceof Operation.PayBatch batch ? batch.rows().size() : 1;
- tally.counts().merge(Tally.REFUSED_FOR_QUOTA, payments, Long::sum);
+            long payments = sent.action().operation() instanceof Operation.PayBatch batch
+                    ? batch.rows().size()
+                    : 1;
+            tally.counts().merge(Tally.REFUSED_FOR_QUOTA, payments, Long::sum);
         }
     }
 

@@ -45,17 +45,17 @@ final class SinglePayments implements PayRun {
     }
 
     @Override
- public void begin() {
- topUp();
- }
+    public void begin() {
+        topUp();
+    }
 
     @Override
- public boolean isOver() {
+    public boolean isOver() {
         return paid + givenUp == payees.length;
     }
 
     @Override
- public Performance.Payout payout() {
+    public Performance.Payout payout() {
         return new Performance.Payout(batch, payees.length, paid, lastReceiptSeconds - atSeconds);
     }
 

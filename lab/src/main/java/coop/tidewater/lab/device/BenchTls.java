@@ -1,5 +1,11 @@
 package coop.tidewater.lab.device;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -7,32 +13,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-
-import io.netty.handler.ssl.OpenSsl;
-import io.netty.handler.ssl.OpenSslContextOption;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.spec.ECGenParameterSpec;
-import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import java.util.Base64;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
  * The TLS of a run with devices. Its clients make the whole handshake but accept any certificate: they verify every answer
@@ -48,7 +47,8 @@ public final class BenchTls {
 
     /** Writes a P-256 key and a chain of over 2 KB into the folder, and returns the settings that make a node present them. */
     public static Map<String, String> issueInto(Path folder) throws IOException {
-        Path chainFile = Files.createDirectories(folder).resolve("tls-chain.pem").toAbsolutePath();
+        Path chainFile =
+                Files.createDirectories(folder).resolve("tls-chain.pem").toAbsolutePath();
         Path keyFile = chainFile.resolveSibling("tls-key.pem");
         if (!Files.exists(keyFile)) {
             try {
@@ -57,8 +57,15 @@ public final class BenchTls {
                 KeyPair root = generator.generateKeyPair();
                 KeyPair authority = generator.generateKeyPair();
                 KeyPair node = generator.generateKeyPair();
-                Files.writeString(chainFile, certificate("node", node, "authority", authority) + certificate("authority", authority, "root", root));
-                Files.writeString(keyFile, pem("PRIVATE KEY", node.getPrivate().getEncoded()), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+                Files.writeString(
+                        chainFile,
+                        certificate("node", node, "authority", authority)
+                                + certificate("authority", authority, "root", root));
+                Files.writeString(
+                        keyFile,
+                        pem("PRIVATE KEY", node.getPrivate().getEncoded()),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.SYNC);
             } catch (GeneralSecurityException | OperatorCreationException failure) {
                 throw new IOException("cannot make a certificate: " + failure.getMessage(), failure);
             }
@@ -108,10 +115,15 @@ public final class BenchTls {
                         keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(!subject.equals("node")))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-        return pem("CERTIFICATE", builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuersKeys.getPrivate())).getEncoded());
+        return pem(
+                "CERTIFICATE",
+                builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuersKeys.getPrivate()))
+                        .getEncoded());
     }
 
     private static String pem(String kind, byte[] encoded) {
-        return "-----BEGIN " + kind + "-----\n" + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded) + "\n-----END " + kind + "-----\n";
+        return "-----BEGIN " + kind + "-----\n"
+                + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded) + "\n-----END " + kind
+                + "-----\n";
     }
 }

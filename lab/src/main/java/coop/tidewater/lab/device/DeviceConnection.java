@@ -16,8 +16,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -31,15 +33,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-
 /** One device's HTTPS connection to one node. Each request is a batch of one, with a browser's headers, as the page sends it. */
 final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Duration SILENCE = Request.MAX_WAIT.plusSeconds(10);
     private static final byte TAKEN_FRAME = 5;
     private static final Map<String, String> BROWSER_HEADERS = Map.of(
-            "user-agent", "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36",
+            "user-agent",
+                    "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36",
             "accept", "*/*",
             "accept-encoding", "gzip, deflate, br, zstd",
             "accept-language", "en-GB,en;q=0.9",
@@ -84,13 +84,18 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         var body = new Encoder();
         new Request.Tagged(0, request.request()).encode(body);
-        String path = "/v1/batch?rosters=" + verifier.rosterCount() + (request.onTaken().isPresent() ? "&acks=1" : "");
-        var post = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body.toBytes()));
+        String path = "/v1/batch?rosters=" + verifier.rosterCount()
+                + (request.onTaken().isPresent() ? "&acks=1" : "");
+        var post = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body.toBytes()));
         post.headers()
                 .set(HttpHeaderNames.HOST, request.node().getHostString())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.size());
         BROWSER_HEADERS.forEach(post.headers()::set);
-        exchange = new Exchange(request, new ByteArrayOutputStream(), channel().eventLoop().schedule(this::close, SILENCE.toSeconds(), TimeUnit.SECONDS));
+        exchange = new Exchange(
+                request,
+                new ByteArrayOutputStream(),
+                channel().eventLoop().schedule(this::close, SILENCE.toSeconds(), TimeUnit.SECONDS));
         channel().writeAndFlush(post);
     }
 
@@ -144,7 +149,9 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (wasKept && status == 0) {
                 pool.reconnect(request);
             } else {
-                request.response().completeExceptionally(new LedgerException(Problem.Code.OUTCOME_UNKNOWN, "the connection was lost"));
+                request.response()
+                        .completeExceptionally(
+                                new LedgerException(Problem.Code.OUTCOME_UNKNOWN, "the connection was lost"));
             }
         });
     }
@@ -158,7 +165,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
         } catch (LedgerException failure) {
             result.completeExceptionally(failure);
         } catch (MalformedException malformed) {
-            result.completeExceptionally(new LedgerException(Problem.Code.FORGED, String.valueOf(malformed.getMessage())));
+            result.completeExceptionally(
+                    new LedgerException(Problem.Code.FORGED, String.valueOf(malformed.getMessage())));
         }
     }
 
@@ -170,7 +178,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
                 case Frame.NextEpoch next -> verifier.learn(next.change());
                 case Frame.At at ->
                     anchor = verifier.verified(at.anchor())
-                            .orElseThrow(() -> new LedgerException(Problem.Code.FORGED, "the block's certificate does not hold"));
+                            .orElseThrow(() ->
+                                    new LedgerException(Problem.Code.FORGED, "the block's certificate does not hold"));
                 case Frame.Taken _ -> {}
                 case Frame.Reply(long _, Problem problem) -> throw new LedgerException(problem);
                 case Frame.Reply(long _, Response response) -> {

@@ -3,16 +3,18 @@ package coop.tidewater.lab.device;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.crowd.KeptConnections;
-import io.netty.channel.EventLoop;
 import coop.tidewater.protocol.api.Problem;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -22,8 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import io.netty.util.NetUtil;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -47,6 +47,7 @@ final class DevicePool {
     private final Map<Destination, Deque<DeviceConnection>> idleByDestination = new HashMap<>();
     private final SequencedMap<DeviceConnection, Destination> longestIdleFirst = new LinkedHashMap<>();
     private final LongAdder opened = new LongAdder();
+    private final LongAdder unsent = new LongAdder();
     private int sockets;
 
     DevicePool(EventLoop loop, SslContext tls, Verifier verifier, int maxSockets) {
@@ -59,6 +60,10 @@ final class DevicePool {
 
     long opened() {
         return opened.sum();
+    }
+
+    long unsent() {
+        return unsent.sum();
     }
 
     /** From any thread. */
@@ -84,7 +89,9 @@ final class DevicePool {
     void answered(DeviceConnection connection, DeviceRequest request, Runnable arrival) {
         after(request, 0.5, () -> {
             if (connection.isOpen()) {
-                idleByDestination.computeIfAbsent(destinationOf(request), _ -> new ArrayDeque<>(1)).add(connection);
+                idleByDestination
+                        .computeIfAbsent(destinationOf(request), _ -> new ArrayDeque<>(1))
+                        .add(connection);
                 longestIdleFirst.put(connection, destinationOf(request));
             }
             arrival.run();
@@ -96,7 +103,14 @@ final class DevicePool {
     }
 
     private void connect(DeviceRequest request) {
-        while (sockets >= maxSockets && !longestIdleFirst.isEmpty()) {
+        if (sockets >= maxSockets && longestIdleFirst.isEmpty()) {
+            unsent.increment();
+            request.response()
+                    .completeExceptionally(
+                            new LedgerException(Problem.Code.UNREACHABLE, "the runner has no socket left"));
+            return;
+        }
+        if (sockets >= maxSockets) {
             closeLongestIdle();
         }
         var connection = new DeviceConnection(this, verifier);
@@ -107,10 +121,12 @@ final class DevicePool {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(
-                                tls.newHandler(channel.alloc()),
-                                new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
-                                connection);
+                        channel.pipeline()
+                                .addLast(
+                                        tls.newHandler(channel.alloc()),
+                                        new HttpClientCodec(
+                                                new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
+                                        connection);
                     }
                 })
                 .connect(request.node(), addressOf(request));
@@ -125,14 +141,20 @@ final class DevicePool {
                 connection.send(request);
             } else {
                 sockets--;
-                after(request, 0.5, () -> request.response().completeExceptionally(
-                        new LedgerException(Problem.Code.UNREACHABLE, String.valueOf(dialled.cause().getMessage()))));
+                after(
+                        request,
+                        0.5,
+                        () -> request.response()
+                                .completeExceptionally(new LedgerException(
+                                        Problem.Code.UNREACHABLE,
+                                        String.valueOf(dialled.cause().getMessage()))));
             }
         });
     }
 
     private void closeUnused() {
-        while (!longestIdleFirst.isEmpty() && longestIdleFirst.firstEntry().getKey().idleSeconds() > KeptConnections.KEPT_SECONDS) {
+        while (!longestIdleFirst.isEmpty()
+                && longestIdleFirst.firstEntry().getKey().idleSeconds() > KeptConnections.KEPT_SECONDS) {
             closeLongestIdle();
         }
     }
@@ -146,7 +168,8 @@ final class DevicePool {
     private void forget(DeviceConnection connection) {
         Destination destination = longestIdleFirst.remove(connection);
         if (destination != null) {
-            idleByDestination.computeIfPresent(destination, (_, idle) -> idle.remove(connection) && idle.isEmpty() ? null : idle);
+            idleByDestination.computeIfPresent(
+                    destination, (_, idle) -> idle.remove(connection) && idle.isEmpty() ? null : idle);
         }
     }
 
@@ -159,6 +182,7 @@ final class DevicePool {
         if (!request.node().getAddress().isLoopbackAddress()) {
             return new InetSocketAddress(0);
         }
-        return new InetSocketAddress(InetAddress.ofLiteral(NetUtil.intToIpAddress(FIRST_ADDRESS + request.member() % ADDRESSES)), 0);
+        return new InetSocketAddress(
+                InetAddress.ofLiteral(NetUtil.intToIpAddress(FIRST_ADDRESS + request.member() % ADDRESSES)), 0);
     }
 }

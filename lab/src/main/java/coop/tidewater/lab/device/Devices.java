@@ -12,14 +12,15 @@ import java.util.stream.Stream;
 
 /** All of a share's devices, spread over a few threads, with as many sockets between them as this process can spare. */
 public final class Devices implements AutoCloseable {
-    private static final int MAX_THREADS = 8;
+    private static final int MAX_THREADS = 12;
 
     private final EventLoopGroup threads;
     private final List<DevicePool> pools;
 
     public Devices(Verifier verifier, int sockets) {
         int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-        threads = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("device", true), NioIoHandler.newFactory());
+        threads = new MultiThreadIoEventLoopGroup(
+                count, new DefaultThreadFactory("device", true), NioIoHandler.newFactory());
         SslContext tls = BenchTls.nativeContext();
         pools = Stream.generate(() -> new DevicePool(threads.next(), tls, verifier, sockets / count))
                 .limit(count)
@@ -33,6 +34,11 @@ public final class Devices implements AutoCloseable {
 
     public long connectionsOpened() {
         return pools.stream().mapToLong(DevicePool::opened).sum();
+    }
+
+    /** Requests that failed because every socket was awaiting an answer. If there are any, the runner has made the waits worse. */
+    public long requestsUnsent() {
+        return pools.stream().mapToLong(DevicePool::unsent).sum();
     }
 
     @Override

@@ -1,13 +1,11 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.protocol.action.Action;
-
-import coop.tidewater.client.Endpoint;
-
-import coop.tidewater.client.NodeClient;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -34,11 +32,19 @@ public final class Connections {
     private final boolean addsTrips;
 
     /** @param addsTrips whether the runner must add the way from a device's site to a node's, as no real network does for it */
-    public Connections(Transport transport, Verifier verifier, ClientKind client, List<Endpoint> nodes, IntPredicate isPlayed, boolean addsTrips) {
+    public Connections(
+            Transport transport,
+            Verifier verifier,
+            ClientKind client,
+            List<Endpoint> nodes,
+            IntPredicate isPlayed,
+            boolean addsTrips) {
         this.client = client;
         this.isPlayed = isPlayed;
         this.addsTrips = addsTrips;
-        addresses = nodes.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
+        addresses = nodes.stream()
+                .map(node -> new InetSocketAddress(node.host(), node.port()))
+                .toList();
         acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier));
         plain = client == ClientKind.LIBRARY ? acknowledged : byNode(nodes, node -> transport.connect(node, verifier));
     }
@@ -85,7 +91,11 @@ public final class Connections {
         // Played nodes share addresses, and so connections.
         var byAddress = new HashMap<Endpoint, List<NodeClient>>();
         return nodes.stream()
-                .map(address -> byAddress.computeIfAbsent(address, _ -> Stream.generate(() -> connect.apply(address)).limit(each).toList()))
+                .map(address -> byAddress.computeIfAbsent(
+                        address,
+                        _ -> Stream.generate(() -> connect.apply(address))
+                                .limit(each)
+                                .toList()))
                 .toList();
     }
 }

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.client.Checks;
-import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.KeptConnections;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
@@ -26,8 +25,8 @@ final class DeviceNodes implements NodeApi {
     private final Stage stage;
     private final Loop loop;
     private final KeptConnections modelled = new KeptConnections();
- private long sent;
- private long sentToPlayed;
+    private long sent;
+    private long sentToPlayed;
 
     DeviceNodes(SocketNodes shared, Devices devices, Stage stage) {
         this.shared = shared;
@@ -84,15 +83,22 @@ final class DeviceNodes implements NodeApi {
         return shared.isPlayed(node);
     }
 
-    /** How many of the devices' requests went over sockets, and how many were only modelled. */
+    /** How many of the devices' requests went over sockets, how many were only modelled, and how many the runner could not send. */
     Map<String, Long> counts() {
-        return Map.of("devices' requests to real nodes", sent, "devices' requests to played nodes", sentToPlayed);
+        return Map.of(
+                "devices' requests to real nodes",
+                sent,
+                "devices' requests to played nodes",
+                sentToPlayed,
+                "devices' requests that found no socket",
+                devices.requestsUnsent());
     }
 
     private CompletableFuture<Response> send(long member, int node, Request request, Optional<Runnable> onTaken) {
         sent++;
         var response = new CompletableFuture<Response>();
-        devices.send(new DeviceRequest((int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken, response));
+        devices.send(new DeviceRequest(
+                (int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken, response));
         return response;
     }
 
@@ -100,8 +106,10 @@ final class DeviceNodes implements NodeApi {
         sentToPlayed++;
         double oneWaySeconds = roundTripMillis(member, node) / 2e3;
         int ways = modelled.opens(member, node, loop.seconds()) ? 2 * KeptConnections.HANDSHAKE_ROUND_TRIPS + 1 : 1;
-        loop.at(loop.seconds() + ways * oneWaySeconds, () -> request.accept((reply, _, seconds) ->
-                loop.at(seconds + oneWaySeconds, () -> listener.hear(reply, node, seconds + oneWaySeconds))));
+        loop.at(
+                loop.seconds() + ways * oneWaySeconds,
+                () -> request.accept((reply, _, seconds) ->
+                        loop.at(seconds + oneWaySeconds, () -> listener.hear(reply, node, seconds + oneWaySeconds))));
     }
 
     private int roundTripMillis(long member, int node) {

@@ -1,22 +1,21 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.lab.crowd.NodeApi;
-import coop.tidewater.lab.device.Devices;
-import java.util.Optional;
-
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Probe;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.crowd.Waits;
+import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -50,7 +49,7 @@ public final class Driver implements AutoCloseable {
     private final Prompter prompter;
 
     public Driver(Stage stage, Connections connections, Optional<Devices> devices, ClientHistory history) {
- this.devices = devices;
+        this.devices = devices;
         this.stage = stage;
         this.history = history;
         this.connections = connections;
@@ -67,9 +66,9 @@ public final class Driver implements AutoCloseable {
         Workload workload = stage.workload();
         Loop loop = new Loop(clock, signers);
         var shared = new SocketNodes(connections, loop);
- Optional<DeviceNodes> withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
- NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
- Clients clients = new Clients(stage, loop, nodes, history);
+        Optional<DeviceNodes> withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
+        NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
+        Clients clients = new Clients(stage, loop, nodes, history);
         List<FaultProbe> probes = probes(faults, clients, onServed);
         reportProgress(loop, clients.tally(), PROGRESS_PERIOD_SECONDS, progress);
 

@@ -1,16 +1,15 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.client.Reading;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.proof.Receipt;
-
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.Reading;
 import coop.tidewater.client.StaleAnswerException;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -19,7 +18,9 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     @Override
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
         tell(
-                connections.forSubmitting(action, node).submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
+                connections
+                        .forSubmitting(action, node)
+                        .submit(action, isRepeat, () -> tell(new Reply.Taken(), node, listener)),
                 SocketNodes::replyFor,
                 node,
                 listener);
@@ -27,11 +28,7 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
 
     @Override
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
-        tell(
-                connections.to(node).read(query, minPosition),
-                SocketNodes::replyFor,
-                node,
-                listener);
+        tell(connections.to(node).read(query, minPosition), SocketNodes::replyFor, node, listener);
     }
 
     @Override
@@ -53,7 +50,8 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     }
 
     static Reply replyFor(Receipt receipt) {
-        return new Reply.Receipted(receipt.position(), receipt.outcome(), receipt.block().header());
+        return new Reply.Receipted(
+                receipt.position(), receipt.outcome(), receipt.block().header());
     }
 
     static Reply replyFor(Reading<?> reading) {

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.crowd.KeptConnections;
-
 import coop.tidewater.lab.sim.time.Agenda;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.ArrayList;

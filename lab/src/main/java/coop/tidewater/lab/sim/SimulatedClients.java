@@ -2,7 +2,6 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Arrivals;
-import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Cue;
 import coop.tidewater.lab.crowd.NodeApi;

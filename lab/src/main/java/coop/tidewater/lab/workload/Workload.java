@@ -104,8 +104,6 @@ public record Workload(
         return phases.stream().anyMatch(phase -> phase.traffic().devices() > 0);
     }
 
-    
-
     /** When the first abuser begins; infinite if there is none. */
     public double abuseSeconds() {
         return abusers.stream().mapToDouble(Abuser::atSeconds).min().orElse(Double.POSITIVE_INFINITY);

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -8,13 +10,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Half of the members have devices, so all of it runs over TLS, and newcomers must find room too. */
 class AbusersTest {
     @Test
     void everyAbuserDoesItsWorkAndNoNodeStops(@TempDir Path folder) throws IOException {
-        JsonNode report = BenchRun.succeeds(folder, "src/test/resources/every-abuser.json", "--nodes=4", "--wan", "--client=library", "--dir=" + folder)
+        JsonNode report = BenchRun.succeeds(
+                        folder,
+                        "src/test/resources/every-abuser.json",
+                        "--nodes=4",
+                        "--wan",
+                        "--client=library",
+                        "--dir=" + folder)
                 .report();
 
         assertThat(report.at("/promises/P7").asBoolean()).isTrue();
@@ -22,7 +28,8 @@ class AbusersTest {
         assertThat(report.get("given_up").asLong()).isZero();
         assertThat(report.get("refused_for_quota").asLong()).isZero();
         assertThat(report.at("/node_mbit_out_to_clients/max").asDouble()).isPositive();
-        assertThat(report.at("/counts/devices' requests to real nodes").asLong()).isPositive();
+        assertThat(report.at("/counts/devices' requests to real nodes").asLong())
+                .isPositive();
         assertThat(report.get("connections_opened").asLong()).isGreaterThan(100);
         Map<String, JsonNode> achieved = new HashMap<>();
         report.get("abusers").forEach(abuser -> achieved.put(abuser.get("do").asString(), abuser.get("achieved")));
@@ -34,7 +41,8 @@ class AbusersTest {
                         "posts", "actions_succeeded",
                         "actions", "actions_ordered",
                         "bloat", "actions_succeeded")
-                .forEach((attack, deed) -> assertThat(achieved.get(attack).path(deed).asLong(0))
+                .forEach((attack, deed) -> assertThat(
+                                achieved.get(attack).path(deed).asLong(0))
                         .as("%s: %s", attack, achieved.get(attack))
                         .isPositive());
         assertThat(achieved.get("bad_signatures").has("actions_ordered")).isFalse();

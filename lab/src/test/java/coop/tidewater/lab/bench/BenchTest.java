@@ -28,7 +28,7 @@ class BenchTest {
                 .isPositive()
                 .isEqualTo(report.at("/batches/0/payees").asLong());
         assertThat(report.at("/batches/1/paid").asLong()).as("in bulk").isEqualTo(600);
- assertThat(report.get("promises").propertyNames())
+        assertThat(report.get("promises").propertyNames())
                 .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "P7", "credits_conserved");
         assertThat(report.get("faults"))
                 .hasSize(4)

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.crowd;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.workload.FaultPlan;
@@ -18,11 +20,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** One payment, in made-up time, against nodes that only note what they are sent. Its retry is after 1 s, to 2 nodes, for 120 s. */
 class ClientsTest implements Timers, NodeApi {
-    private static final Cast CAST = new Cast(new Population(Workload.read(Path.of("src/test/resources/every-abuser.json")), 7));
+    private static final Cast CAST =
+            new Cast(new Population(Workload.read(Path.of("src/test/resources/every-abuser.json")), 7));
     private static final ActionSigner SIGNER = ActionSigner.of(CAST, Hash.ZERO);
     private static final Reply OVERLOADED = new Reply.Failed(new Problem(Problem.Code.OVERLOADED, ""));
 
@@ -79,7 +80,8 @@ class ClientsTest implements Timers, NodeApi {
     }
 
     private Clients paying(ClientKind kind) {
-        var stage = new Stage(CAST, FaultPlan.of(CAST.population()), Share.WHOLE, Hash.ZERO, SIGNER, Variation.of(kind));
+        var stage =
+                new Stage(CAST, FaultPlan.of(CAST.population()), Share.WHOLE, Hash.ZERO, SIGNER, Variation.of(kind));
         var clients = new Clients(stage, this, this, new ClientHistory(new Findings()));
         clients.perform(new Cue.Submit(new Cue.Due(0, 0), SIGNER.sign(1, 0, new Operation.Transfer(2, 1)), 3));
         return clients;

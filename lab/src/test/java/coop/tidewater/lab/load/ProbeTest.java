@@ -1,9 +1,8 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.client.Endpoint;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.check.ClientHistory;
@@ -72,7 +71,12 @@ class ProbeTest {
             Hash network = node.ledger.genesis().hash();
             var verifier = new Verifier(network);
             var connections = new Connections(
-                    transport, verifier, ClientKind.FIXED, List.of(Endpoint.plain(node.api.address())), _ -> false, false);
+                    transport,
+                    verifier,
+                    ClientKind.FIXED,
+                    List.of(Endpoint.plain(node.api.address())),
+                    _ -> false,
+                    false);
             var stage = new Stage(
                     CAST,
                     FaultPlan.of(CAST.population()),

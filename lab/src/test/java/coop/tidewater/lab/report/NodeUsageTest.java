@@ -1,10 +1,10 @@
 package coop.tidewater.lab.report;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class NodeUsageTest {
     private static NodeUsage.Sample sample(double seconds, int restarts, double events, boolean isHalted) {
@@ -13,7 +13,8 @@ class NodeUsageTest {
 
     @Test
     void eventsMadeJustBeforeAPauseAreNoVoteAfterIt() {
-        var usage = new NodeUsage(List.of(sample(1, 0, 10, false), sample(5.25, 0, 14, false), sample(6, 0, 15, false)));
+        var usage =
+                new NodeUsage(List.of(sample(1, 0, 10, false), sample(5.25, 0, 14, false), sample(6, 0, 15, false)));
         assertThat(usage.secondsToVote(5)).isEqualTo(1);
         assertThat(usage.secondsToVote(6)).isInfinite();
     }
