@@ -154,6 +154,17 @@ final class TestNetwork implements AutoCloseable {
         }
     }
 
+    void startWithOpenFiles(int id, int limit, int heapMegabytes) throws IOException {
+        var command = new ArrayList<>(List.of("sh", "-c", "ulimit -n " + limit + " && exec \"$@\"", "sh"));
+        command.addAll(node(id).command(heapMegabytes, 4));
+        processes.put(
+                id,
+                new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(node(id).outputFile().toFile())
+                        .start());
+    }
+
     int awaitExit(int id) {
         return processes.remove(id).onExit().join().exitValue();
     }

@@ -95,11 +95,16 @@ class HostileClientsTest {
             turns.take().run();
         }
 
-        var _ = honest.submit(node.payment(2));
+        var payment = honest.submit(node.payment(2));
         honest.status().join();
         int turnsWaited = 0;
-        for (; node.submitted.poll(5, TimeUnit.MILLISECONDS) == null; turnsWaited++) {
-            turns.take().run();
+        while (node.submitted.poll(5, TimeUnit.MILLISECONDS) == null) {
+            assertThat(payment).as("refused").isNotDone();
+            Runnable turn = turns.poll();
+            if (turn != null) {
+                turn.run();
+                turnsWaited++;
+            }
         }
 
         assertThat(turnsWaited).isLessThan(Runtime.getRuntime().availableProcessors() + forgers / 4);

@@ -13,10 +13,10 @@ import java.net.Socket;
 import java.util.List;
 
 /** A socket that speaks just enough HTTP to misbehave, from any address of the loopback network. */
-record RawClient(Socket socket) implements AutoCloseable {
+public record RawClient(Socket socket) implements AutoCloseable {
 
     /** From 127.1.0.1, 127.1.1.1 and so on: each prefix is a /24 of its own. */
-    static RawClient from(int prefix, int host, InetSocketAddress node) throws IOException {
+    public static RawClient from(int prefix, int host, InetSocketAddress node) throws IOException {
         var socket = new Socket(Proxy.NO_PROXY);
         byte[] address = {127, (byte) (1 + prefix / 256), (byte) prefix, (byte) (1 + host)};
         socket.setTcpNoDelay(true);
@@ -31,7 +31,7 @@ record RawClient(Socket socket) implements AutoCloseable {
         return this;
     }
 
-    RawClient get(String path) throws IOException {
+    public RawClient get(String path) throws IOException {
         return send("GET " + path + " HTTP/1.1\r\nHost: node\r\n\r\n");
     }
 
@@ -49,7 +49,7 @@ record RawClient(Socket socket) implements AutoCloseable {
     }
 
     /** Reads an answer's head, and as much of its body as that announces. Returns its status, or 0 if the node hung up. */
-    int status() {
+    public int status() {
         try {
             int status = Integer.parseInt(line().split(" ")[1]);
             int bodyBytes = 0;

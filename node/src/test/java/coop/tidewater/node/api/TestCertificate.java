@@ -21,11 +21,11 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A P-256 certificate in a folder, and devices that take any. */
-final class TestCertificate implements X509TrustManager {
-    final NodeConfig.Tls files;
+public final class TestCertificate implements X509TrustManager {
+    public final NodeConfig.Tls files;
     final AtomicInteger timesShown = new AtomicInteger();
 
-    TestCertificate(Path folder) throws Exception {
+    public TestCertificate(Path folder) throws Exception {
         var generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         var keys = generator.generateKeyPair();
@@ -48,13 +48,13 @@ final class TestCertificate implements X509TrustManager {
     }
 
     /** It remembers its sessions. */
-    SSLContext newDevice(String protocol) throws GeneralSecurityException {
+    public SSLContext newDevice(String protocol) throws GeneralSecurityException {
         SSLContext device = SSLContext.getInstance(protocol);
         device.init(null, new TrustManager[] {this}, null);
         return device;
     }
 
-    static RawClient secure(RawClient plain, SSLContext device) throws IOException {
+    public static RawClient secure(RawClient plain, SSLContext device) throws IOException {
         return new RawClient(device.getSocketFactory()
                 .createSocket(plain.socket(), "node", plain.socket().getPort(), true));
     }
