@@ -29,3 +29,7 @@ of those mutants now names one method. The rest had taken 4 to 92 s each.
 **Wrong guesses.** Given all the events of the floor, the node's draft was two rounds on and sound, so the mutant survived. The first victim of the forged fork was the
 liar's neighbour on the ring, which is the one that checks, so nobody vouched. Each test therefore also asserts that its attack reached the node. The ghost now poses as the
 liar's own self-parent, which costs it nothing, and the test demands that the nodes which waited admit the event.
+
+**It paid at once.** After the replica's fetching was rewritten, every mutant could still be planted, and two were no longer caught. The ladder of `RelicLadderTest` is now noticed as it arrives, so
+`parent-dropped-unnoticed` never came into play; and the simulated fork bomb passed its limit even with `sponsors-never-slowed`. Both rules now have unit tests. `--check` does not compile a mutant,
+so it cannot see that a replacement has gone stale: only the whole run does.

@@ -105,7 +105,8 @@ class EventBufferTest implements EventBuffer.Listener {
                         .toList();
                 long own = graph.draft(creator, parents).round();
                 boolean continues = !parents.isEmpty() && parents.getFirst().round() == own;
-                Event made = event(new Slot(creator, own, continues ? parents.getFirst().index() + 1 : 0), parents);
+                Event made = event(
+                        new Slot(creator, own, continues ? parents.getFirst().index() + 1 : 0), parents);
                 buffer.recover(made);
                 next.add(made.ref());
             }
@@ -114,18 +115,13 @@ class EventBufferTest implements EventBuffer.Listener {
     }
 
     private Event event(int creator, int index, Event... parents) {
-        return event(new Slot(creator, 0, index), Stream.of(parents).map(Event::ref).toList());
+        return event(
+                new Slot(creator, 0, index), Stream.of(parents).map(Event::ref).toList());
     }
 
     private Event event(Slot slot, List<EventRef> parents) {
         return Event.create(
-                Hash.ZERO,
-                0,
-                slot,
-                parents,
-                ++timeMillis,
-                Payload.EMPTY,
-                _ -> Signature.of(new byte[Signature.BYTES]));
+                Hash.ZERO, 0, slot, parents, ++timeMillis, Payload.EMPTY, _ -> Signature.of(new byte[Signature.BYTES]));
     }
 
     @Override
