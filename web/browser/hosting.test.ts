@@ -47,6 +47,24 @@ test("with their own node and the page's host both down, a member reloads the pa
   await expect(bob.balance).toHaveText("1,007 credits");
 });
 
+test("a member who knows one node finds others, is aimed at no outsider, and pays when that one is down", async ({
+  browser,
+  network,
+}) => {
+  const impostor = await Relay.before(network.urls[1]);
+  await network.commons("roster", "public-address", String(network.urls[1]), "--as", "operator1");
+  await network.commons("roster", "public-address", impostor.url, "--as", "operator2");
+  const alice = await Person.arrive(browser, network, { key: "alice", nodes: network.urls.slice(0, 1) });
+  await expect.poll(() => alice.page.evaluate(() => JSON.stringify(localStorage))).toContain("roundTripMillis");
+  await isKept(alice);
+  network.signal(0, "SIGKILL");
+
+  await alice.page.reload();
+  await alice.pay("1-95", 10);
+  await expect(alice.log).toContainText("Saved: Pay 10 credits");
+  expect(impostor.requests).toEqual(["GET /v1/status"]);
+});
+
 test("no request from another origin needs a preflight, and a second visit fetches no roster and no statement", async ({
   browser,
   network,

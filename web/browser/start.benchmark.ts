@@ -83,7 +83,12 @@ class StandIn {
 /** A browser that holds only what a member types in: the network's id, a node, and the key. */
 function newDevice(browser: Browser, node: StandIn): Promise<BrowserContext> {
   const network = toHex(node.coops.network);
-  const typed = { network, nodes: node.url, [`${network}/member/key`]: formatKeyFile({ key: KEY, account: 0n }) };
+  const typed = {
+    network,
+    nodes: node.url,
+    [`${network}/keeps-to-list`]: "yes",
+    [`${network}/member/key`]: formatKeyFile({ key: KEY, account: 0n }),
+  };
   const localStorage = Object.entries(typed).map(([name, value]) => ({ name: `commons/${name}`, value }));
   return browser.newContext({ storageState: { cookies: [], origins: [{ origin: node.url, localStorage }] } });
 }

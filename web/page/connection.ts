@@ -15,6 +15,9 @@ import { Shelf } from "./shelf.ts";
 const chosen = new Shelf();
 /** Some browsers never answer for their database. Without it the page is only slower. */
 const RECALL_WAIT_MILLIS = 2_000;
+const DISCOVER_AGAIN_MILLIS = 7 * 86_400_000;
+/** By then the balance is shown, and its check no longer spoils the measuring of round trips. */
+const DISCOVER_AFTER_MILLIS = 3_000;
 const SHOW_FIRST_MILLIS = 50;
 
 /** The network that this browser trusts, and how its nodes have been behaving. */
@@ -46,6 +49,7 @@ export class Connection {
     if (!network || !nodes) return undefined;
     const connection = new Connection(network, nodes.split(" "));
     await connection.#recallRosters().catch(() => {});
+    connection.#spread();
     return connection;
   }
 
@@ -58,6 +62,26 @@ export class Connection {
     chosen.set("network", this.network);
     chosen.set("nodes", this.nodes.join(" "));
     await this.#keeping;
+  }
+
+  /** Whether the page asks only the nodes that the member has listed. */
+  get keepsToList(): boolean {
+    return this.shelf.get("keeps-to-list") !== undefined;
+  }
+
+  set keepsToList(keeps: boolean) {
+    if (keeps) this.shelf.set("keeps-to-list", "yes");
+    else this.shelf.remove("keeps-to-list");
+  }
+
+  async #spread(): Promise<void> {
+    if (this.keepsToList) return;
+    const { time = 0, found = [] } = JSON.parse(this.shelf.get("discovered") ?? "{}");
+    this.client.alsoUse(found);
+    if (Math.abs(Date.now() - time) < DISCOVER_AGAIN_MILLIS) return;
+    await pause(DISCOVER_AFTER_MILLIS);
+    const anew = await this.client.discover(this.once).catch(() => undefined);
+    if (anew) this.shelf.set("discovered", JSON.stringify({ time: Date.now(), found: anew }));
   }
 
   async #recallRosters(): Promise<void> {

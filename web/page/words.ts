@@ -67,6 +67,8 @@ export function operationWords(operation: Operation): string {
       return operation.change.kind === "issue"
         ? `Issue ${credits(operation.change.amount)} to ${accountName(operation.change.recipient)}`
         : `Enact proposal ${operation.proposal}`;
+    case "setPublicAddress":
+      return "Change a node's public address";
     case "dismissSteward":
       return `Dismiss the steward ${accountName(operation.account)}`;
     case "setFrozen":

@@ -52,6 +52,11 @@ const postBody = where(
   (body) => body.length >= 1 && body.length <= MAX_POST_BYTES,
   `a post must take 1 to ${MAX_POST_BYTES} bytes`,
 );
+const publicAddress = where(
+  text,
+  (address) => address.length <= 100 && /^(https?:\/\/([a-z0-9.-]+|\[[0-9a-f:]+\])(:[0-9]{1,5})?)?$/.test(address),
+  "a public address is like https://ledger.example.coop:8700, in lower case and with no path",
+);
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
 
 export const RunId = record({
@@ -86,6 +91,7 @@ const AnyOperation = union({
   dismissSteward: [15, { account: varint }],
   setFrozen: [16, { account: varint, frozen: flag }],
   payBatch: [17, { run: RunId, index: varint, path: Path, rows: Rows }],
+  setPublicAddress: [18, { address: publicAddress }],
 });
 export type Operation = Decoded<typeof AnyOperation>;
 export type PayBatch = Operation & { kind: "payBatch" };

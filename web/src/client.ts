@@ -1,6 +1,7 @@
 import { Action } from "./actions.ts";
 import type { Header } from "./blocks.ts";
 import { hash } from "./crypto.ts";
+import { discover, type Found } from "./discovery.ts";
 import { Nodes, type Try, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
@@ -111,6 +112,21 @@ export class Client {
       if (error instanceof Outdated) return error.readings;
       throw error;
     });
+  }
+
+  /** Finds a few more nodes, and uses them. Keep what it gives for `alsoUse`, and look again after a week. */
+  async discover(trying: Trying = {}): Promise<Found[]> {
+    const governance = (await this.readNewest([queries.governance()], trying))[0]?.value;
+    const found = governance ? await discover(this.verifier, governance, String(this.nodes.links[0]?.address)) : [];
+    this.alsoUse(found);
+    return found;
+  }
+
+  /** From then on requests begin at one of the nearer nodes, drawn by lot, and no longer at the first listed. */
+  alsoUse(found: readonly Found[]): void {
+    for (const { address, roundTripMillis } of found) {
+      this.nodes.introduce(new NodeLink(nodeAddress(address), this.verifier), roundTripMillis);
+    }
   }
 
   /**

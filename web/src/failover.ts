@@ -36,7 +36,7 @@ export class Nodes {
   readonly #policy: FailoverPolicy;
 
   constructor(
-    readonly links: readonly NodeLink[],
+    readonly links: NodeLink[],
     leastPatienceMillis: number,
   ) {
     if (links.length === 0) throw new RangeError("at least one node's address is needed");
@@ -45,6 +45,11 @@ export class Nodes {
 
   get current(): NodeLink {
     return this.links[this.#policy.favourite(now())] as NodeLink;
+  }
+
+  introduce(link: NodeLink, roundTripMillis: number): void {
+    const listed = this.links.findIndex(({ address }) => address === link.address);
+    this.#policy.introduce(listed < 0 ? this.links.push(link) - 1 : listed, roundTripMillis);
   }
 
   turnFrom(link: NodeLink): void {

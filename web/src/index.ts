@@ -13,6 +13,7 @@ export {
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { favourQuickStart, SigningKey } from "./crypto.ts";
+export type { Found } from "./discovery.ts";
 export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";
 export { ACTION_LIFE_MILLIS, Member } from "./member.ts";

@@ -3,6 +3,7 @@
  * library's `client.failover` is its twin and gives the reason for each number; docs/failover.txt holds the two alike.
  */
 export const LEAST_PATIENCE_MILLIS = 50;
+const FAVOURITE_MILLIS = 600_000;
 const FIRST_CONTACT_MILLIS = 300;
 const KEPT_CONNECTION_MILLIS = 60_000;
 const UNKNOWN_ROUND_TRIP_MILLIS = 100;
@@ -55,11 +56,13 @@ export class FailoverPolicy {
   readonly receiptWait = new Estimate();
   readonly #known: Known[] = [];
   #favourite = -1;
+  #spreads = false;
+  #drawAgain = Infinity;
   #random: number;
 
   /** The first `listedCount` nodes are in the member's order of preference. Among the others, equals are drawn by lot. */
   constructor(
-    public nodeCount: number,
+    private nodeCount: number,
     private readonly listedCount: number,
     private readonly leastPatience: number,
     seed: number,
@@ -72,8 +75,29 @@ export class FailoverPolicy {
   }
 
   favourite(now: number): number {
-    if (this.#lacksFavourite(now)) this.#favourite = this.best(() => 0, now);
+    if (this.#lacksFavourite(now) || now >= this.#drawAgain) {
+      this.#favourite = this.#spreads ? this.#drawNearNode(now) : this.best(() => 0, now);
+      this.#drawAgain = this.#spreads ? now + FAVOURITE_MILLIS : Infinity;
+    }
     return this.#favourite;
+  }
+
+  /** Takes up a node that the device has drawn by lot and measured. From then on it spreads its requests. */
+  introduce(node: number, roundTrip: number): void {
+    this.nodeCount = max(this.nodeCount, node + 1);
+    this.#about(node).roundTrip.add(roundTrip);
+    this.#spreads = true;
+    this.#favourite = -1;
+  }
+
+  /** Any of the nearer half, and not the nearest: liars that seem near to everybody then get at most twice their share. */
+  #drawNearNode(now: number): number {
+    const distance = (node: number) => this.#about(node).roundTrip.mean(-1);
+    const nearestFirst = [...this.#known.keys()]
+      .filter((node) => distance(node) >= 0 && !this.isAvoided(node, now))
+      .sort((left, right) => distance(left) - distance(right));
+    if (nearestFirst.length === 0) return this.best(() => 0, now);
+    return nearestFirst[this.#draw(Math.ceil(nearestFirst.length / 2))] as number;
   }
 
   letDownBy(node: number, now: number): void {

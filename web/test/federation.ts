@@ -79,7 +79,11 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     usage,
   } as const;
   const post = { space: 0n, author: 0n, time: TIME };
-  const operators = roster.seats.map(({ id }) => ({ seatId: id, account: 3n + id }));
+  const operators = roster.seats.map(({ id }) => ({
+    seatId: id,
+    account: 3n + id,
+    publicAddress: id ? "" : "https://a.example",
+  }));
   const council = { proposalCount: 0n, proposals: [], convictions: [], lastSuspensionTime: 0n };
   return {
     accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),

@@ -14,11 +14,12 @@ test("the failover policy decides as the Java library's does", () => {
     if (words[0] === "nodes") policy = new FailoverPolicy(count, extra, LEAST_PATIENCE_MILLIS, seed);
     if (!/^\d/.test(line)) continue;
     if (what === "action" || what === "read") request = policy.begin(what, time, node);
+    else if (what === "found") policy.introduce(Number(node), extra);
     else if (what === "taken") request.acknowledged(Number(node), time);
     else if (what === "failed") request.failed(Number(node), extra, time);
     else if (what === "answered") request.answered(Number(node), time);
     else assert.equal(request.due, time, line);
-    if (what === "answered") continue;
+    if (what === "answered" || what === "found") continue;
     const asked = request.poll(time).join(", ");
     assert.equal(`ask [${asked}], due ${request.due === Infinity ? "never" : request.due}`, decision, line);
   }

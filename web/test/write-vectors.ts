@@ -43,6 +43,7 @@ async function actions() {
     { kind: "approve", proposal: 1n, change: { kind: "setFrozen", account: 9n, frozen: true } },
     { kind: "enact", proposal: 1n, change: { kind: "issue", recipient: 9n, amount: 300n } },
     WAGES.batch(2),
+    { kind: "setPublicAddress", address: "https://ledger.example.coop:8700" },
     { kind: "dismissSteward", account: 9n },
     { kind: "setFrozen", account: 9n, frozen: true },
   ];

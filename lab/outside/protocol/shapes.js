@@ -115,7 +115,7 @@ export const records = {
   governance: (r) => ({
     seats: roster(r).seats.map(({ id, nodeKey }) => ({ id, nodeKey })),
     supply: r.varint(),
-    operators: r.list(() => ({ seatId: r.varint(), account: r.varint() })),
+    operators: r.list(() => ({ seatId: r.varint(), account: r.varint(), publicAddress: r.text() })),
     proposalCount: r.varint(),
     proposals: r.list(() => ({ number: r.varint(), proposer: r.varint(), time: r.varint(), change: change(r).kind, approvers: r.list(number) })),
     convictions: r.list(() => ({ seatId: r.varint(), nodeKey: r.hex(), height: r.varint(), time: r.varint() })),

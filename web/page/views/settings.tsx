@@ -22,6 +22,10 @@ export function Settings({
     keyring.shelf.clear();
     location.reload();
   };
+  const toggleOthers = () => {
+    connection.keepsToList = !connection.keepsToList;
+    location.reload();
+  };
   const changeNetwork = () => {
     Connection.forget();
     location.reload();
@@ -54,6 +58,12 @@ export function Settings({
         <Form button="Use these nodes" onSubmit={(field) => connectTo(connection.network, field("nodes"))}>
           <NodesField initial={connection.nodes.join("\n")} />
         </Form>
+        <p>
+          {connection.keepsToList
+            ? "This page asks only these."
+            : "This page also asks a few near nodes whose co-ops offer them to all. They see which account you look at."}
+        </p>
+        <Form button={connection.keepsToList ? "Ask others too" : "Ask only these"} quiet onSubmit={toggleOthers} />
         <Form button="Change to another network" quiet onSubmit={changeNetwork} />
       </Card>
     </div>

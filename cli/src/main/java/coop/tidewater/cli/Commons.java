@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             // What members and stewards do comes first, then what operators do.
             ConnectCommand.class,
+            DiscoverCommand.class,
             KeyCommands.class,
             MemberCommands.Show.class,
             MemberCommands.Pay.class,

@@ -50,6 +50,10 @@ final class Online {
         var network = nodes.isEmpty()
                 ? known
                 : new Wallet.Network(known.id(), home.wallet().endpoints(nodes));
-        return new Session(home, network, patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+        var session = new Session(home, network, patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+        if (nodes.isEmpty()) {
+            session.client().alsoUse(home.wallet().discovered());
+        }
+        return session;
     }
 }

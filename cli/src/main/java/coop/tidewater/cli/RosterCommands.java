@@ -38,6 +38,10 @@ final class RosterCommands {
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes. There are "
                     + Words.credits(governance.supply()) + ". (Proved at " + session.asOf() + ".)");
             roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
+            governance
+                    .publicOperators()
+                    .forEach(operator ->
+                            home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
             for (Proposal proposal : governance.proposals()) {
                 home.say("Proposal " + proposal.number() + ", to " + Words.of(proposal.change()) + ", is approved by "
                         + proposal.approvers() + " and needs " + roster.supermajority() + " approvals.");
@@ -145,6 +149,16 @@ final class RosterCommands {
             @Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
             throws IOException {
         acting.openAccount(key, Operation.AppointSteward::new);
+    }
+
+    @Command(
+            name = "public-address",
+            description = "Say where any member may reach your own node. It needs no approval.")
+    void publicAddress(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "URL|none", description = "As in https://ledger.example.coop:8700.") String url)
+            throws IOException {
+        acting.perform(new Operation.SetPublicAddress(url.equals("none") ? "" : url.replaceAll("/$", "")));
     }
 
     @Command(name = "dismiss-steward", description = "Make a steward of your own co-op an ordinary member.")

@@ -55,6 +55,6 @@ final class FalseNode extends ChannelInitializer<SocketChannel> implements AutoC
 
     @Override
     public void close() {
-        server.config().group().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        server.config().group().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
@@ -28,6 +29,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -124,6 +127,34 @@ class FalseNodeTest {
             assertThat(terminal.succeeds("old", "pay 1-95 1 --as dana --sign-only"))
                     .contains("3 h ago");
         }
+    }
+
+    @Test
+    void aMemberFindsOtherNodesButIsAimedAtNoOutsiderAndOutlivesTheOwnNode(@TempDir Path folder) {
+        var asked = new AtomicInteger();
+        List<Endpoint> nodes = network.wallet().network().nodes();
+        var member = new Terminal(folder);
+        try (var outsider = new FalseNode(_ -> new byte[] {(byte) (99 + asked.incrementAndGet())});
+                var own = new FalseNode(FalseNodeTest::askRealNode)) {
+            network.succeeds("roster public-address http://" + nodes.get(1) + " --as operator1");
+            network.succeeds("roster public-address http://" + nodes.get(0) + " --as operator2");
+            network.succeeds("roster public-address http://" + outsider.listen() + " --as operator3");
+            assertThat(network.fails("roster public-address http://a --as steward"))
+                    .contains("operator");
+            assertThat(network.fails("roster public-address http://a/b --as operator0"))
+                    .contains("no path");
+            network.succeeds("roster show --node " + nodes.get(0));
+            member.succeeds("member", "connect " + network.wallet().network().id() + " " + own.listen());
+
+            assertThat(member.succeeds("member", "discover").lines())
+                    .hasSize(2)
+                    .first()
+                    .asString()
+                    .contains(nodes.get(1) + " ");
+            member.succeeds("member", "status");
+            assertThat(asked).hasValue(1);
+        }
+        member.succeeds("member", "balance 1-95");
     }
 
     private static Ledger foundedThreeHoursAgo(Wallet.Key member) {

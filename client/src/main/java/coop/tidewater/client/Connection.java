@@ -27,6 +27,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -70,9 +73,9 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
             Endpoint endpoint, Verifier verifier, EventLoop loop, boolean wantsAcknowledgements, Runnable onConnected) {
         this.node = endpoint.toString();
         this.verifier = verifier;
-        this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
         ChannelFuture dialling = dial(endpoint, loop, wantsAcknowledgements);
         this.channel = dialling.channel();
+        this.watch = loop.scheduleWithFixedDelay(this::dropIfSilent, 1, 1, TimeUnit.SECONDS);
         dialling.addListener(done -> {
             if (done.isSuccess()) {
                 onConnected.run();
@@ -93,6 +96,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
         return new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
+                .resolver(NameLookup.INSTANCE)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
                 .handler(new ChannelInitializer<>() {
                     @Override
@@ -108,7 +112,14 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                                         Connection.this);
                     }
                 })
-                .connect(endpoint.host(), endpoint.port());
+                .connect(addressOf(endpoint));
+    }
+
+    private static InetSocketAddress addressOf(Endpoint endpoint) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
+        return literal == null
+                ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port())
+                : new InetSocketAddress(literal, endpoint.port());
     }
 
     boolean needsReplacing() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,10 +70,10 @@ public final class LedgerClient implements AutoCloseable {
             throw new IllegalArgumentException("a client needs the address of at least one node");
         }
         this.verifier = new Verifier(network);
-        this.nodes = endpoints.stream()
+        this.nodes = new CopyOnWriteArrayList<>(endpoints.stream()
                 .distinct()
                 .map(endpoint -> transport.connectAcknowledged(endpoint, verifier))
-                .toList();
+                .toList());
         this.patience = patience;
         this.policy = new FailoverPolicy(
                 nodes.size(),
@@ -151,6 +152,32 @@ public final class LedgerClient implements AutoCloseable {
         });
     }
 
+    /** Finds a few more nodes, and uses them. Keep what it gives for {@link #alsoUse}, and look again after a week. */
+    public CompletableFuture<List<Discovery.Found>> discover() {
+        var discovery = new Discovery(transport, verifier, nodes.getFirst().endpoint());
+        return readNewest(new Query.OfGovernance())
+                .thenCompose(reading -> discovery.among(reading.value().orElseThrow()))
+                .thenApply(found -> {
+                    alsoUse(found);
+                    return found;
+                });
+    }
+
+    /** From then on requests begin at one of the nearer nodes, drawn by lot, and no longer at the first listed. */
+    public synchronized void alsoUse(List<Discovery.Found> found) {
+        for (Discovery.Found node : found) {
+            List<String> known =
+                    nodes.stream().map(each -> each.endpoint().toString()).toList();
+            int listed = known.indexOf(node.endpoint().toString());
+            if (listed < 0) {
+                nodes.add(transport.connectAcknowledged(node.endpoint(), verifier));
+            }
+            transport
+                    .timer()
+                    .execute(() -> policy.introduce(listed < 0 ? known.size() : listed, node.roundTripMillis()));
+        }
+    }
+
     public LedgerClock clock() {
         return clock;
     }
@@ -177,7 +204,7 @@ public final class LedgerClient implements AutoCloseable {
 
     /** For asking a particular node. */
     public List<NodeClient> nodes() {
-        return nodes;
+        return List.copyOf(nodes);
     }
 
     private Receipt seen(Receipt receipt) {

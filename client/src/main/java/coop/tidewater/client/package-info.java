@@ -3,8 +3,8 @@
  *
  * <pre>
  * A member           Member, AccountName, Reading, Statement
- * A whole network    LedgerClient, Attempts, Patience, LedgerClock; failover/ decides whom to ask
- * One node           NodeClient, Connection, Call, Endpoint, Transport
+ * A whole network    LedgerClient, Attempts, Discovery, Patience, LedgerClock; failover/ decides whom to ask
+ * One node           NodeClient, Connection, Call, Endpoint, NameLookup, Transport
  * What to believe    Verifier, Checks
  * Checking offline   ReceiptFile, EvidenceFile, Lineage
  * Failures           LedgerException, ActionClosedException, StaleAnswerException, OutdatedException

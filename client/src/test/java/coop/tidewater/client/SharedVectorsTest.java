@@ -149,6 +149,7 @@ class SharedVectorsTest {
             case "propose" -> new Operation.Propose(new Change.Issue(9, 500));
             case "approve" -> new Operation.Approve(1, new Change.SetFrozen(9, true));
             case "enact" -> new Operation.Enact(1, new Change.Issue(9, 300));
+            case "setPublicAddress" -> new Operation.SetPublicAddress("https://ledger.example.coop:8700");
             case "dismissSteward" -> new Operation.DismissSteward(9);
             case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");

@@ -1,6 +1,7 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Discovery;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.Settings;
@@ -70,6 +71,27 @@ public record Wallet(Path path) {
     public void save(Network network) throws IOException {
         String nodes = network.nodes().stream().map(Endpoint::toString).collect(Collectors.joining(" "));
         WholeFile.write(networkFile(), "network = " + network.id() + "\nnodes = " + nodes + "\n");
+    }
+
+    /** Each line is an address and its round trip in milliseconds. */
+    private Path discoveredFile() {
+        return path.resolve("discovered");
+    }
+
+    public void saveDiscovered(List<Discovery.Found> nodes) throws IOException {
+        WholeFile.write(
+                discoveredFile(),
+                nodes.stream()
+                        .map(node -> node.endpoint() + " " + node.roundTripMillis() + "\n")
+                        .collect(Collectors.joining()));
+    }
+
+    public List<Discovery.Found> discovered() throws IOException {
+        List<String> lines = Files.exists(discoveredFile()) ? Files.readAllLines(discoveredFile()) : List.of();
+        return lines.stream()
+                .map(line -> line.split(" ", 2))
+                .map(words -> new Discovery.Found(endpoints(List.of(words[0])).getFirst(), Long.parseLong(words[1])))
+                .toList();
     }
 
     public boolean hasKey(String name) {

@@ -83,6 +83,10 @@ public final class Words {
             case Operation.Approve approve ->
                 "approves proposal " + approve.proposal() + ", to " + of(approve.change());
             case Operation.Enact enact -> "enacts proposal " + enact.proposal() + ", to " + of(enact.change());
+            case Operation.SetPublicAddress(String address) ->
+                address.isEmpty()
+                        ? "withdraws its node's public address"
+                        : "gives its node the public address " + address;
             case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
             case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };

@@ -1,6 +1,8 @@
 package coop.tidewater.client.failover;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 
@@ -12,6 +14,12 @@ import java.util.function.IntToLongFunction;
 public final class FailoverPolicy {
     /** Below this, an ordinary hiccup of either machine would look like a dead node. */
     public static final long LEAST_PATIENCE_MILLIS = 50;
+
+    /** How many of the public addresses a device tries. All eight are faulty once in 6,500 draws. */
+    public static final int NODES_DRAWN = 8;
+
+    /** A device that spreads draws again after this long, so a node that is always just in time cannot keep it. */
+    private static final long FAVOURITE_MILLIS = 600_000;
 
     /** A new connection takes three round trips. That fits a near node, and a far one is not worth waiting for. */
     private static final long FIRST_CONTACT_MILLIS = 300;
@@ -46,6 +54,8 @@ public final class FailoverPolicy {
     private final Estimate receiptWait = new Estimate();
     private int nodeCount;
     private int favourite = -1;
+    private boolean spreads;
+    private long drawAgainMillis = Long.MAX_VALUE;
     private int randomState;
 
     /** For nodes of which none is preferred. */
@@ -68,9 +78,15 @@ public final class FailoverPolicy {
         this.randomState = seed * 0x9e3779b9 | 1;
     }
 
-    /** Nodes that were learnt later take the next numbers. */
-    public void growTo(int newNodeCount) {
-        nodeCount = Math.max(nodeCount, newNodeCount);
+    /**
+     * Takes up a node that the device has drawn by lot and measured; a new one has the next number. From then on it spreads
+     * its requests, so that a large co-op's members do not all come to one node.
+     */
+    public void introduce(int node, long roundTripMillis) {
+        nodeCount = Math.max(nodeCount, node + 1);
+        learnOf(node).roundTrip.add(roundTripMillis);
+        spreads = true;
+        favourite = -1;
     }
 
     /** A request that begins where the last one was answered, unless that node has let the device down since. */
@@ -84,10 +100,24 @@ public final class FailoverPolicy {
     }
 
     public int favourite(long nowMillis) {
-        if (favourite < 0 || isAvoided(favourite, nowMillis)) {
-            favourite = best(_ -> 0, nowMillis);
+        if (favourite < 0 || isAvoided(favourite, nowMillis) || nowMillis >= drawAgainMillis) {
+            favourite = spreads ? drawNearNode(nowMillis) : best(_ -> 0, nowMillis);
+            drawAgainMillis = spreads ? nowMillis + FAVOURITE_MILLIS : Long.MAX_VALUE;
         }
         return favourite;
+    }
+
+    /** Any of the nearer half, and not the nearest: liars that seem near to everybody then get at most twice their share. */
+    private int drawNearNode(long nowMillis) {
+        List<Integer> nearestFirst = known.keySet().stream()
+                .filter(node -> about(node).roundTrip.meanMillis(-1) >= 0 && !isAvoided(node, nowMillis))
+                .sorted(Comparator.<Integer>comparingLong(
+                                node -> about(node).roundTrip.meanMillis(0))
+                        .thenComparing(Comparator.naturalOrder()))
+                .toList();
+        return nearestFirst.isEmpty()
+                ? best(_ -> 0, nowMillis)
+                : nearestFirst.get(draw(Math.ceilDiv(nearestFirst.size(), 2)));
     }
 
     /** Avoids the node for a while, and twice as long each time, until it next proves an answer in time. */

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,10 @@ class FailoverTest {
                 var kind = Failover.Kind.valueOf(words[1].toUpperCase(Locale.ROOT));
                 request = words.length > 2 ? policy.begin(kind, number(words, 2), now) : policy.begin(kind, now);
             }
+            case "found" -> {
+                policy.introduce(number(words, 2), number(words, 3));
+                return line;
+            }
             case "taken" -> request.acknowledged(number(words, 2), now);
             case "failed" -> request.failed(number(words, 2), number(words, 3), now);
             case "answered" -> {
@@ -70,6 +75,21 @@ class FailoverTest {
             }
         }
         assertThat(asked).doesNotHaveDuplicates().hasSizeBetween(30, 45);
+    }
+
+    @Test
+    void liarsThatSeemNearestToEverybodyGetAtMostTwiceTheirShare() {
+        var random = new SplittableRandom(1);
+        int captured = 0;
+        for (int device = 0; device < 3_000; device++) {
+            policy = new FailoverPolicy(300, device);
+            random.ints(0, 300)
+                    .distinct()
+                    .limit(FailoverPolicy.NODES_DRAWN)
+                    .forEach(node -> policy.introduce(node, node < 99 ? 0 : 20 + node % 8 * 20));
+            captured += policy.favourite(0) < 99 ? 1 : 0;
+        }
+        assertThat(captured).isBetween(1_000, 2_000);
     }
 
     @Test

@@ -53,6 +53,11 @@ final class Council {
         return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
     }
 
+    Outcome setPublicAddress(int seat, Actor operator, String address) {
+        change(governance -> governance.withOperator(new Governance.Operator(seat, operator.number(), address)));
+        return Outcome.DONE;
+    }
+
     Outcome propose(int seat, Change change) {
         Verdict verdict = check(change);
         if (verdict != Verdict.DONE) {

@@ -94,6 +94,8 @@ public final class Rules {
                 council.asOperator(signer, seat -> council.approve(seat, proposal, change));
             case Operation.Enact(long proposal, Change change) ->
                 council.asOperator(signer, seat -> council.enact(proposal, change));
+            case Operation.SetPublicAddress(String address) ->
+                council.asOperator(signer, seat -> council.setPublicAddress(seat, signer, address));
             case Operation.DismissSteward(long account) ->
                 council.asOperator(signer, seat -> Outcome.of(sanctions.dismiss(seat, account)));
             case Operation.SetFrozen(long account, boolean frozen) ->

@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
@@ -14,6 +15,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
 public sealed interface Operation {
@@ -52,6 +54,7 @@ public sealed interface Operation {
             case 15 -> new DismissSteward(in.varint());
             case 16 -> new SetFrozen(in.varint(), in.flag());
             case 17 -> PayBatch.decode(in);
+            case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -193,6 +196,23 @@ public sealed interface Operation {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(14).varint(proposal));
+        }
+    }
+
+    /** An operator says where members reach the operator's node, or with an empty address that they do not. */
+    record SetPublicAddress(String address) implements Operation {
+        private static final Pattern FORM = Pattern.compile("(https?://([a-z0-9.-]+|\\[[0-9a-f:]+])(:[0-9]{1,5})?)?");
+
+        public SetPublicAddress {
+            require(
+                    address.length() <= Governance.Operator.MAX_ADDRESS_BYTES
+                            && FORM.matcher(address).matches(),
+                    "a public address is like https://ledger.example.coop:8700, in lower case and with no path");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(18).text(address);
         }
     }
 

@@ -31,14 +31,24 @@ public record Governance(
     /** No change and no suspension takes the roster below this. */
     public static final int MIN_SEATS = 4;
 
-    /** The account through which a seat's operator key acts. */
-    public record Operator(int seat, long account) {
+    /**
+     * The account through which a seat's operator key acts.
+     *
+     * @param publicAddress where members reach the seat's node, or empty. It is outside the roster, so a move ends no epoch.
+     */
+    public record Operator(int seat, long account, String publicAddress) {
+        public static final int MAX_ADDRESS_BYTES = 100;
+
+        public Operator(int seat, long account) {
+            this(seat, account, "");
+        }
+
         static Operator decode(Decoder in) {
-            return new Operator(in.varint(Seat.MAX_ID), in.varint());
+            return new Operator(in.varint(Seat.MAX_ID), in.varint(), in.text(MAX_ADDRESS_BYTES));
         }
 
         void encode(Encoder out) {
-            out.varint(seat).varint(account);
+            out.varint(seat).varint(account).text(publicAddress);
         }
     }
 
@@ -69,6 +79,15 @@ public record Governance(
                 .map(Operator::seat)
                 .filter(seat -> roster.creatorOf(seat) >= 0)
                 .findFirst();
+    }
+
+    /** Those with a public address, whose nodes are seated and were never proved to lie. */
+    public List<Operator> publicOperators() {
+        return operators.stream()
+                .filter(operator -> !operator.publicAddress().isEmpty() && roster.creatorOf(operator.seat()) >= 0)
+                .filter(operator -> !hasConvicted(
+                        roster.seat(roster.creatorOf(operator.seat())).nodeKey()))
+                .toList();
     }
 
     /** Whether the co-op had a seat, and was removed or suspended. */
