@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.crowd.KeptConnections;
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ final class DeviceConnections {
 
     private record Ends(long member, int node) {}
 
-    private record Request(Desk.Client client, Runnable sending) {}
+    private record Request(SimulatedApi.Client client, Runnable sending) {}
 
     private static final class Connection {
         /** The node's life in which it was dialled. A later one has neither the connection nor the session. */
@@ -33,13 +33,13 @@ final class DeviceConnections {
     }
 
     private final World world;
-    private final Agenda agenda;
+    private final Actor actor;
     private final Map<Ends, Connection> connections = new HashMap<>();
     private long opened;
 
-    DeviceConnections(World world, Agenda agenda) {
+    DeviceConnections(World world, Actor actor) {
         this.world = world;
-        this.agenda = agenda;
+        this.actor = actor;
     }
 
     long opened() {
@@ -47,14 +47,14 @@ final class DeviceConnections {
     }
 
     /** Sends once the member has a connection to the node, or else tells the client that there is none to be had. */
-    void whenOpen(long member, Desk.Client client, Machine node, Runnable sending) {
+    void whenOpen(long member, SimulatedApi.Client client, Machine node, Runnable sending) {
         var ends = new Ends(member, node.id());
         Connection connection = connections.get(ends);
         boolean isSameLife = connection != null && connection.life == node.life();
-        if (connection == null || !isSameLife || agenda.nowMicros() - connection.lastUseMicros > KEPT_MICROS) {
+        if (connection == null || !isSameLife || actor.nowMicros() - connection.lastUseMicros > KEPT_MICROS) {
             connection = dial(ends, client.homeNode(), node, isSameLife);
         }
-        connection.lastUseMicros = agenda.nowMicros();
+        connection.lastUseMicros = actor.nowMicros();
         if (connection.waiting == null) {
             sending.run();
         } else {
@@ -65,7 +65,7 @@ final class DeviceConnections {
     private Connection dial(Ends ends, int homeNode, Machine node, boolean resumes) {
         var connection = new Connection(node.life());
         connections.put(ends, connection);
-        var dialler = new Desk.Client(agenda, homeNode, true, () -> {
+        var dialler = new SimulatedApi.Client(actor, homeNode, true, () -> {
             connections.remove(ends, connection);
             endHandshake(connection)
                     .forEach(request -> request.client.disconnected().run());
@@ -76,8 +76,8 @@ final class DeviceConnections {
         };
         long roundTripMicros = 2 * world.plan().topology().oneWayMicros(homeNode, node.id());
         // A closed port refuses the first packet, so only a running node is sent the second.
-        long helloMicros = agenda.nowMicros() + (node.process().isPresent() ? roundTripMicros : 0);
-        agenda.at(helloMicros, () -> node.ask(dialler, desk -> desk.shakeHands(dialler, resumes, shakenHands)));
+        long helloMicros = actor.nowMicros() + (node.process().isPresent() ? roundTripMicros : 0);
+        actor.at(helloMicros, () -> node.ask(dialler, api -> api.shakeHands(dialler, resumes, shakenHands)));
         return connection;
     }
 

@@ -6,7 +6,7 @@ import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.OrderCheck;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.Cast;
-import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.lab.sim.store.SignerNumber;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
@@ -27,28 +27,28 @@ final class FinalAudit {
     private record Use(Hash action, long height) {}
 
     private final World world;
-    private final Referee referee;
-    private final Books books;
+    private final SafetyMonitor monitor;
+    private final NodeLedger ledger;
     private final Map<SignerNumber, Use> uses = new HashMap<>();
 
-    private FinalAudit(World world, Books books) {
+    private FinalAudit(World world, NodeLedger ledger) {
         this.world = world;
-        this.referee = world.referee();
-        this.books = books;
+        this.monitor = world.monitor();
+        this.ledger = ledger;
     }
 
-    /** The referee has seen that all nodes' blocks are the same, so one node's will do. */
+    /** The monitor has seen that all nodes' blocks are the same, so one node's will do. */
     static void of(World world) {
-        var audit = new FinalAudit(world, world.honestMachines().getFirst().books());
+        var audit = new FinalAudit(world, world.honestMachines().getFirst().ledger());
         audit.readOrder();
         world.crowds().forEach(audit::checkClosures);
-        world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.books()));
+        world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.ledger()));
         audit.checkConvictions();
-        world.honestMachines().forEach(machine -> machine.books().readEveryPost());
+        world.honestMachines().forEach(machine -> machine.ledger().readEveryPost());
     }
 
     private void readOrder() {
-        Findings findings = referee.findings();
+        Findings findings = monitor.findings();
         var chain = new ChainCheck(
                 world.genesis().hash(),
                 world.genesis().header(),
@@ -57,34 +57,34 @@ final class FinalAudit {
                         .toList(),
                 world.plan().isRealistic() ? Optional.of(provedBalances()) : Optional.empty(),
                 findings);
-        for (long height = 1; height <= books.certified().height(); height++) {
-            Block block = referee.block(height);
+        for (long height = 1; height <= ledger.certified().height(); height++) {
+            Block block = monitor.block(height);
             if (!block.hasItsBody()) {
-                referee.broken(Promise.P1, "the body of block " + height + " is not the one that was certified");
+                monitor.broken(Promise.P1, "the body of block " + height + " is not the one that was certified");
             }
             BlockBody body = BlockBody.of(block);
             chain.follow(block.header(), body);
             for (BlockBody.Entry entry : body.entries()) {
                 Action action = entry.action();
                 var use = new Use(action.id(), block.header().height());
-                if (uses.put(SignerNumber.of(action), use) != null || !CheapNotary.verifies(action)) {
-                    referee.broken(Promise.P3, action + " was applied twice, or unsigned, in block " + height);
+                if (uses.put(SignerNumber.of(action), use) != null || !StandInSigner.verifies(action)) {
+                    monitor.broken(Promise.P3, action + " was applied twice, or unsigned, in block " + height);
                 }
             }
         }
-        // The referee has judged P5 as the run went, by rounds and not by receipts.
+        // The monitor has judged P5 as the run went, by rounds and not by receipts.
         chain.finish(List.of());
     }
 
-    /** The referee took each block when it was new. It must still be on the disks, after all that they have been through. */
-    private void checkKeptBlocks(Books kept) {
+    /** The monitor took each block when it was new. It must still be on the disks, after all that they have been through. */
+    private void checkKeptBlocks(NodeLedger kept) {
         for (long height = kept.keptFromHeight(); height <= kept.certified().height(); height++) {
-            Block agreed = referee.block(height);
+            Block agreed = monitor.block(height);
             if (kept.blocks(height, 1, 1).stream()
                     .noneMatch(block -> block.header().equals(agreed.header())
                             && (Arrays.equals(block.body(), agreed.body()) || block.hasItsBody())
                             && proofsIn(block).equals(proofsIn(agreed)))) {
-                referee.broken(Promise.P1, "a node has lost or changed block " + height);
+                monitor.broken(Promise.P1, "a node has lost or changed block " + height);
             }
         }
     }
@@ -92,7 +92,7 @@ final class FinalAudit {
     /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */
     private static List<Long> proofsIn(Block block) {
         return block.forgedEvents().stream()
-                .map(event -> CheapNotary.tagOf(event.signature()))
+                .map(event -> StandInSigner.tagOf(event.signature()))
                 .toList();
     }
 
@@ -100,10 +100,10 @@ final class FinalAudit {
         for (SimulatedClients.Closure closure : crowd.closures()) {
             Use use = uses.get(SignerNumber.of(closure.action()));
             if (use == null) {
-                referee.broken(Promise.P1, closure.action() + " was refused for a number that is not used");
+                monitor.broken(Promise.P1, closure.action() + " was refused for a number that is not used");
             } else if (use.action().equals(closure.action().id())
-                    && use.height() >= closure.fate().receiptsKeptFromHeight()) {
-                referee.broken(Promise.P1, closure.action() + " was applied, but a node had no receipt for it");
+                    && use.height() >= closure.status().receiptsKeptFromHeight()) {
+                monitor.broken(Promise.P1, closure.action() + " was applied, but a node had no receipt for it");
             }
         }
     }
@@ -112,18 +112,18 @@ final class FinalAudit {
         if (!world.plan().isRealistic()) {
             return;
         }
-        for (Governance.Conviction conviction : books.governance().convictions()) {
+        for (Governance.Conviction conviction : ledger.governance().convictions()) {
             if (world.machines().get(conviction.seat()).isHonest()) {
-                referee.broken(Promise.P6, "an honest node was framed: " + conviction);
+                monitor.broken(Promise.P6, "an honest node was framed: " + conviction);
             }
         }
     }
 
     private Balances provedBalances() {
         Cast cast = world.cast();
-        var balances = Balances.of(cast.accounts(), cast::startingCredits, referee.findings());
+        var balances = Balances.of(cast.accounts(), cast::startingCredits, monitor.findings());
         for (int account = 0; account < cast.accounts(); account++) {
-            Answer answer = books.read(account).orElseThrow();
+            Answer answer = ledger.read(account).orElseThrow();
             balances.proved(
                     account,
                     answer.open(new Query.OfAccount(account)).orElseThrow().balance(),

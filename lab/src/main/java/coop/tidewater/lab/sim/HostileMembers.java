@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  */
 record HostileMembers(
         List<Integer> entryNodes, Abuse abuse, boolean isSmuggled, double actionsPerSecond, long untilMicros)
-        implements Trouble {
+        implements SimFault {
     private static final int POST_BYTES = 8_000;
 
     enum Abuse {
@@ -43,11 +43,11 @@ record HostileMembers(
     public void end(World world) {}
 
     private void sendLater(World world, Machine entry, RandomGenerator random) {
-        long nowMicros = entry.agenda().nowMicros();
+        long nowMicros = entry.actor().nowMicros();
         long dueMicros =
                 nowMicros + 1 + Micros.ofSeconds(random.nextExponential() * entryNodes.size() / actionsPerSecond);
         if (dueMicros < untilMicros) {
-            entry.agenda().at(dueMicros, () -> {
+            entry.actor().at(dueMicros, () -> {
                 send(action(world, nowMicros, random), world, entry);
                 sendLater(world, entry, random);
             });
@@ -56,16 +56,16 @@ record HostileMembers(
 
     private void send(Action action, World world, Machine entry) {
         if (isSmuggled) {
-            new Mole(world, entry).smuggle(List.of(action.toItem()));
+            new SimulatedInsider(world, entry).smuggle(List.of(action.toItem()));
         } else {
-            var client = new Desk.Client(entry.agenda(), entry.id(), false, () -> {});
-            entry.ask(client, desk -> desk.submit(client, action, true, Optional.empty(), _ -> {}));
+            var client = new SimulatedApi.Client(entry.actor(), entry.id(), false, () -> {});
+            entry.ask(client, api -> api.submit(client, action, true, Optional.empty(), _ -> {}));
         }
     }
 
     private Action action(World world, long nowMicros, RandomGenerator random) {
         int people = world.plan().population().people();
-        long signer = (long) world.cast().accounts() + random.nextInt(Foundation.HOSTILE_MEMBERS);
+        long signer = (long) world.cast().accounts() + random.nextInt(InitialState.HOSTILE_MEMBERS);
         long number = switch (abuse) {
             case SCATTERED_NUMBERS -> random.nextLong(Action.MAX_NUMBER);
             case HIGHEST_NUMBERS -> Action.highestNumberAt(0) - random.nextInt(1_000);
@@ -81,6 +81,6 @@ record HostileMembers(
                         : new Operation.Join(0);
             default -> new Operation.Transfer(random.nextInt(people), 1);
         };
-        return CheapNotary.sign(world.genesis().hash(), signer, number, operation);
+        return StandInSigner.sign(world.genesis().hash(), signer, number, operation);
     }
 }

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.sim.store.StandInCourt;
+import coop.tidewater.lab.sim.store.StandInGovernance;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.List;
  * keys, and restart on their own disks. It is for stand-in ledgers, which change the roster with their next block and
  * without a vote; {@link Operators} vote on real ones.
  */
-final class Leave implements Trouble {
+final class Leave implements SimFault {
     private static final long LOOK_MICROS = Micros.ofMillis(100);
 
     private final List<Integer> nodes;
@@ -29,7 +29,7 @@ final class Leave implements Trouble {
     @Override
     public void begin(World world) {
         running.addAll(world.machines(nodes));
-        running.forEach(machine -> court(world).remove(machine.seat()));
+        running.forEach(machine -> governance(world).remove(machine.seat()));
         stopThoseRemoved(world);
     }
 
@@ -41,7 +41,7 @@ final class Leave implements Trouble {
             }
         }
         if (!running.isEmpty()) {
-            world.changeAt(running.getFirst().agenda().nowMicros() + LOOK_MICROS, () -> stopThoseRemoved(world));
+            world.changeAt(running.getFirst().actor().nowMicros() + LOOK_MICROS, () -> stopThoseRemoved(world));
         }
     }
 
@@ -50,16 +50,16 @@ final class Leave implements Trouble {
         running.forEach(machine -> machine.stop(false));
         running.clear();
         for (Machine machine : world.machines(nodes)) {
-            Seat seat = CheapNotary.newKeysFor(machine.id(), machine.random().nextInt(Integer.MAX_VALUE))
+            Seat seat = StandInSigner.newKeysFor(machine.id(), machine.random().nextInt(Integer.MAX_VALUE))
                     .seat();
-            court(world).admit(seat);
+            governance(world).admit(seat);
             machine.rekey(seat);
             machine.restart();
         }
     }
 
-    private static StandInCourt court(World world) {
-        return world.foundation().court().orElseThrow();
+    private static StandInGovernance governance(World world) {
+        return world.initialState().governance().orElseThrow();
     }
 
     @Override

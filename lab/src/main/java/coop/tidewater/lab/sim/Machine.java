@@ -2,11 +2,11 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
-import coop.tidewater.lab.sim.store.Books;
-import coop.tidewater.lab.sim.store.Logbook;
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.lab.sim.store.NodeLog;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.lab.sim.time.ScheduledTask;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
@@ -27,61 +27,54 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's computer: what outlasts its process. */
 final class Machine implements Clock {
-    private record Backup(Logbook logbook, Books books, boolean isOriginal) {}
+    private record Backup(NodeLog log, NodeLedger ledger, boolean isOriginal) {}
 
     private final World world;
     private final int id;
-    private final Agenda agenda;
+    private final Actor actor;
     private final SplittableRandom random;
     private final Port port;
     private final double slowness;
 
-    private final Conduct conduct;
+    private final SendMonitor sendMonitor;
     private final Counts pastCounts = new Counts();
 
     private final List<Map<StageTimer.Stage, Long>> timedWaits = new ArrayList<>();
 
-    private @Nullable NodeProcess process;
+    private @Nullable SimulatedNode process;
     private double pastBusyMicros;
-    private Logbook logbook;
-    private Books books;
+    private NodeLog log;
+    private NodeLedger ledger;
     private @Nullable Backup backup;
-    private @Nullable Hearsay hearsay;
+    private @Nullable OldDiskEvidence oldDiskEvidence;
     private int life;
     private boolean hasPower = true;
     private boolean diskIsOriginal = true;
     private boolean wasRestoredSilently;
     private boolean hasForkedUnawares;
     private Middleman middleman = Middleman.NONE;
-    private Middleman courier = Middleman.NONE;
+    private Middleman networkAdversary = Middleman.NONE;
     private Seat seat;
     private boolean isHonest = true;
     private int reasonsToBeDown = 1;
     private int reasonsToBeFrozen;
     private long clockOffsetMillis;
 
-    Machine(World world, int id, Agenda agenda, SplittableRandom random, Logbook logbook, Books books) {
-        this(
-                world,
-                CheapNotary.seatOf(id),
-                agenda,
-                random,
-                world.network().plug(agenda, random.split()),
-                logbook,
-                books);
+    Machine(World world, int id, Actor actor, SplittableRandom random, NodeLog log, NodeLedger ledger) {
+        this(world, StandInSigner.seatOf(id), actor, random, world.network().plug(actor, random.split()), log, ledger);
     }
 
     private Machine(
-            World world, Seat seat, Agenda agenda, SplittableRandom random, Port port, Logbook logbook, Books books) {
+            World world, Seat seat, Actor actor, SplittableRandom random, Port port, NodeLog log, NodeLedger ledger) {
         this.seat = seat;
         this.world = world;
         this.id = seat.id();
-        this.agenda = agenda;
+        this.actor = actor;
         this.random = random;
         this.port = port;
-        this.logbook = logbook;
-        this.books = books;
-        this.conduct = new Conduct(world.referee(), id, world.plan().nodes(), this::forkedUnawares);
+        this.log = log;
+        this.ledger = ledger;
+        this.sendMonitor = new SendMonitor(world.monitor(), id, world.plan().nodes(), this::forkedUnawares);
         Noise noise = world.plan().costs().noise();
         slowness = noise.drawSlowness(random);
         clockOffsetMillis = noise.drawSkewMillis(random);
@@ -91,7 +84,7 @@ final class Machine implements Clock {
         if (--reasonsToBeDown == 0) {
             life++;
             hasPower = true;
-            process = new NodeProcess(world, this);
+            process = new SimulatedNode(world, this);
             port.open(process);
         }
     }
@@ -103,9 +96,9 @@ final class Machine implements Clock {
             start();
             return;
         }
-        world.changeAt(agenda.nowMicros() + delayMicros, () -> {
+        world.changeAt(actor.nowMicros() + delayMicros, () -> {
             start();
-            process().ifPresent(NodeProcess::warmUp);
+            process().ifPresent(SimulatedNode::warmUp);
         });
     }
 
@@ -116,7 +109,7 @@ final class Machine implements Clock {
             life++;
             port.shut(!losesPower);
             if (hasPower) {
-                process.desk().waitingClients().forEach(this::disconnect);
+                process.api().waitingClients().forEach(this::disconnect);
             }
             process.kill();
             pastCounts.add(process.replica().counters());
@@ -124,8 +117,8 @@ final class Machine implements Clock {
             process = null;
         }
         if (losesPower) {
-            pastCounts.add("power_losses_with_unsynced_events", logbook.losePower() ? 1 : 0);
-            pastCounts.add("power_losses_with_unsynced_blocks", books.losePower() ? 1 : 0);
+            pastCounts.add("power_losses_with_unsynced_events", log.losePower() ? 1 : 0);
+            pastCounts.add("power_losses_with_unsynced_blocks", ledger.losePower() ? 1 : 0);
         }
     }
 
@@ -142,17 +135,17 @@ final class Machine implements Clock {
 
     /** A second machine with this one's keys, a copy of its disk, and the use of its port. */
     Machine twin() {
-        return new Machine(world, seat, agenda, random.split(), port, logbook.copy(), books.copy());
+        return new Machine(world, seat, actor, random.split(), port, log.copy(), ledger.copy());
     }
 
     void startBesideTwin(int nodes) {
-        NodeProcess started = new NodeProcess(world, this);
+        SimulatedNode started = new SimulatedNode(world, this);
         process = started;
         IntStream.range(0, nodes).filter(peer -> peer != id).forEach(started::connected);
     }
 
     void stopBesideTwin() {
-        process().ifPresent(NodeProcess::kill);
+        process().ifPresent(SimulatedNode::kill);
         process = null;
     }
 
@@ -165,11 +158,11 @@ final class Machine implements Clock {
 
     /** The middleman stands for the network, so the node stays honest. */
     void delayBy(Middleman network) {
-        courier = network;
+        networkAdversary = network;
     }
 
-    Middleman courier() {
-        return courier;
+    Middleman networkAdversary() {
+        return networkAdversary;
     }
 
     Seat seat() {
@@ -177,27 +170,27 @@ final class Machine implements Clock {
     }
 
     void backUp() {
-        backup = new Backup(logbook.copy(), books.copy(), diskIsOriginal);
+        backup = new Backup(log.copy(), ledger.copy(), diskIsOriginal);
     }
 
     /** Nobody tells the node. Only while it is down. */
     void restoreBackup() {
         Backup old = Objects.requireNonNull(backup);
-        logbook = old.logbook.copy();
-        books = old.books.copy();
+        log = old.log.copy();
+        ledger = old.ledger.copy();
         diskIsOriginal = old.isOriginal;
         wasRestoredSilently = true;
     }
 
     /** Its log, as a new process has read it. */
     void opened(List<Event> logged) {
-        conduct.restarted(logged);
-        hearsay = wasRestoredSilently ? new Hearsay(id, logged) : null;
+        sendMonitor.restarted(logged);
+        oldDiskEvidence = wasRestoredSilently ? new OldDiskEvidence(id, logged) : null;
     }
 
     /** Kept only after an old disk that nobody declared. */
-    Optional<Hearsay> hearsay() {
-        return Optional.ofNullable(hearsay);
+    Optional<OldDiskEvidence> oldDiskEvidence() {
+        return Optional.ofNullable(oldDiskEvidence);
     }
 
     /**
@@ -206,7 +199,7 @@ final class Machine implements Clock {
      * A peer that answered and holds the slot should have said so, and then nothing is excused.
      */
     private boolean forkedUnawares(EventRef event) {
-        Hearsay told = hearsay;
+        OldDiskEvidence told = oldDiskEvidence;
         if (told == null || process == null || !diskIsOriginal) {
             return false;
         }
@@ -215,7 +208,7 @@ final class Machine implements Clock {
                 && told.givesNoCauseForDoubt(roster, nowMillis())
                 && world.machines().stream()
                         .filter(peer -> peer.isAwake() && told.hasAnswered(peer.id, roster))
-                        .noneMatch(peer -> peer.conduct.holdsThrough(roster.epoch(), event));
+                        .noneMatch(peer -> peer.sendMonitor.holdsThrough(roster.epoch(), event));
         if (isUnaware) {
             hasForkedUnawares = true;
             corrupt(Middleman.NONE);
@@ -229,9 +222,9 @@ final class Machine implements Clock {
 
     /** Only while it is down. */
     void wipe(boolean keepsFoundingState) {
-        Foundation foundation = world.foundation();
-        logbook = foundation.logbooks().apply(random.split());
-        books = (keepsFoundingState ? foundation.books() : foundation.emptyBooks()).apply(random.split());
+        InitialState initialState = world.initialState();
+        log = initialState.logs().apply(random.split());
+        ledger = (keepsFoundingState ? initialState.ledger() : initialState.emptyLedger()).apply(random.split());
         diskIsOriginal = false;
     }
 
@@ -240,15 +233,15 @@ final class Machine implements Clock {
     }
 
     boolean isAwake() {
-        return process != null && !agenda.isFrozen();
+        return process != null && !actor.isFrozen();
     }
 
     void freeze() {
-        agenda.setFrozen(++reasonsToBeFrozen > 0);
+        actor.setFrozen(++reasonsToBeFrozen > 0);
     }
 
     void thaw() {
-        agenda.setFrozen(--reasonsToBeFrozen > 0);
+        actor.setFrozen(--reasonsToBeFrozen > 0);
     }
 
     void turnClock(long millis) {
@@ -259,25 +252,25 @@ final class Machine implements Clock {
         middleman.end();
         middleman = liar;
         isHonest = false;
-        conduct.excuse();
+        sendMonitor.excuse();
     }
 
-    /** To be called on the client's agenda. A machine with no process refuses the request, unless it has no power either. */
-    void ask(Desk.Client client, Consumer<Desk> request) {
-        client.agenda().post(agenda, client.agenda().nowMicros() + tripMicros(client), Task.of(() -> {
+    /** To be called on the client's actor. A machine with no process refuses the request, unless it has no power either. */
+    void ask(SimulatedApi.Client client, Consumer<SimulatedApi> request) {
+        client.actor().post(actor, client.actor().nowMicros() + tripMicros(client), ScheduledTask.of(() -> {
             if (process != null) {
-                request.accept(process.desk());
+                request.accept(process.api());
             } else if (hasPower) {
                 disconnect(client);
             }
         }));
     }
 
-    private void disconnect(Desk.Client client) {
-        agenda.post(client.agenda(), agenda.nowMicros() + tripMicros(client), Task.of(client.disconnected()));
+    private void disconnect(SimulatedApi.Client client) {
+        actor.post(client.actor(), actor.nowMicros() + tripMicros(client), ScheduledTask.of(client.disconnected()));
     }
 
-    long tripMicros(Desk.Client client) {
+    long tripMicros(SimulatedApi.Client client) {
         return world.plan().topology().oneWayMicros(client.homeNode(), id);
     }
 
@@ -288,7 +281,7 @@ final class Machine implements Clock {
 
     @Override
     public long nowMillis() {
-        return agenda.nowMicros() / Micros.PER_MILLI;
+        return actor.nowMicros() / Micros.PER_MILLI;
     }
 
     @Override
@@ -296,7 +289,7 @@ final class Machine implements Clock {
         return world.genesis().timeMillis() + nowMillis() + clockOffsetMillis;
     }
 
-    Optional<NodeProcess> process() {
+    Optional<SimulatedNode> process() {
         return Optional.ofNullable(process);
     }
 
@@ -336,8 +329,8 @@ final class Machine implements Clock {
         return isHonest;
     }
 
-    Agenda agenda() {
-        return agenda;
+    Actor actor() {
+        return actor;
     }
 
     SplittableRandom random() {
@@ -348,16 +341,16 @@ final class Machine implements Clock {
         return port;
     }
 
-    Logbook logbook() {
-        return logbook;
+    NodeLog log() {
+        return log;
     }
 
-    Books books() {
-        return books;
+    NodeLedger ledger() {
+        return ledger;
     }
 
-    Conduct conduct() {
-        return conduct;
+    SendMonitor sendMonitor() {
+        return sendMonitor;
     }
 
     Middleman middleman() {

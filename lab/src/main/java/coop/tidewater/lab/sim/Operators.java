@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.sim.store.Books;
+import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.roster.Roster;
@@ -45,16 +45,16 @@ final class Operators {
 
         world.honestMachines().stream()
                 .filter(machine -> machine.process().isPresent())
-                .map(Machine::books)
-                .filter(books -> books.hasState() && books.certified().position() >= position)
-                .max(Comparator.comparingLong(books -> books.certified().height()))
-                .ifPresent(books -> further(motion, books));
+                .map(Machine::ledger)
+                .filter(ledger -> ledger.hasState() && ledger.certified().position() >= position)
+                .max(Comparator.comparingLong(ledger -> ledger.certified().height()))
+                .ifPresent(ledger -> further(motion, ledger));
     }
 
-    private void further(Membership.Motion motion, Books books) {
-        Governance governance = books.governance();
+    private void further(Membership.Motion motion, NodeLedger ledger) {
+        Governance governance = ledger.governance();
         if (candidate == null) {
-            candidate = CheapNotary.newKeysFor(motion.node(), ++keysMade);
+            candidate = StandInSigner.newKeysFor(motion.node(), ++keysMade);
         }
         Roster roster = governance.roster();
         boolean isSeated = roster.creatorOf(motion.node()) >= 0;
@@ -77,7 +77,7 @@ final class Operators {
             motions.remove();
             candidate = null;
         } else {
-            vote(change, governance, books.certified().timeMillis());
+            vote(change, governance, ledger.certified().timeMillis());
         }
     }
 
@@ -99,7 +99,7 @@ final class Operators {
     private void sign(Seat seat, Operation operation, Governance governance) {
         long account = governance.operatorAccount(seat.id()).orElseThrow();
         long number = actionsSigned.merge(account, 1L, Long::sum) - 1;
-        Action action = CheapNotary.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
+        Action action = StandInSigner.sign(world.genesis().hash(), account, seat.operatorKey(), number, operation);
         actionsOpen++;
         world.clients().getFirst().send(action, seat.id(), receipted -> {
             actionsOpen--;

@@ -29,7 +29,7 @@ record Plan(
         Costs costs,
         boolean isRealistic,
         long startMicros,
-        List<Spell> spells,
+        List<FaultWindow> faultWindows,
         int watchedNode,
         double watchedShare,
         Membership membership,
@@ -45,7 +45,7 @@ record Plan(
             Costs costs,
             boolean isRealistic,
             long startMicros,
-            List<Spell> spells,
+            List<FaultWindow> faultWindows,
             int watchedNode,
             double watchedShare,
             Membership membership) {
@@ -58,7 +58,7 @@ record Plan(
                 costs,
                 isRealistic,
                 startMicros,
-                spells,
+                faultWindows,
                 watchedNode,
                 watchedShare,
                 membership,
@@ -75,15 +75,15 @@ record Plan(
                 costs,
                 isRealistic,
                 startMicros,
-                spells,
+                faultWindows,
                 watchedNode,
                 watchedShare,
                 membership,
                 otherClient);
     }
 
-    /** A trouble, and for how long. */
-    record Spell(long fromMicros, long untilMicros, Trouble trouble) {}
+    /** A fault, and for how long. */
+    record FaultWindow(long fromMicros, long untilMicros, SimFault fault) {}
 
     int nodes() {
         return population.nodes();
@@ -113,24 +113,24 @@ record Plan(
                                 costs,
                                 topology.access(),
                                 membership)
-                + spells.stream()
-                        .sorted(Comparator.comparingLong(Spell::fromMicros))
-                        .map(spell -> "  %.3f s to %.3f s: %s"
+                + faultWindows.stream()
+                        .sorted(Comparator.comparingLong(FaultWindow::fromMicros))
+                        .map(window -> "  %.3f s to %.3f s: %s"
                                 .formatted(
-                                        Micros.toSeconds(spell.fromMicros()),
-                                        Micros.toSeconds(spell.untilMicros()),
-                                        spell.trouble()))
+                                        Micros.toSeconds(window.fromMicros()),
+                                        Micros.toSeconds(window.untilMicros()),
+                                        window.fault()))
                         .collect(Collectors.joining("\n"));
     }
 
     boolean isUnderFault(int node, long micros) {
-        return spells.stream()
-                .anyMatch(spell -> spell.fromMicros() <= micros
-                        && micros < spell.untilMicros()
-                        && spell.trouble().nodes().contains(node));
+        return faultWindows.stream()
+                .anyMatch(window -> window.fromMicros() <= micros
+                        && micros < window.untilMicros()
+                        && window.fault().nodes().contains(node));
     }
 
     long healedMicros() {
-        return spells.stream().mapToLong(Spell::untilMicros).max().orElse(0);
+        return faultWindows.stream().mapToLong(FaultWindow::untilMicros).max().orElse(0);
     }
 }

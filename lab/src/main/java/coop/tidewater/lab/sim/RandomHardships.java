@@ -39,46 +39,46 @@ record RandomHardships(Dice dice, boolean isOn, int nodes, long endMicros) {
     }
 
     /** Each gang may never end its last lie. The others must then serve in spite of it. */
-    List<Plan.Spell> withUnreformedLiars(List<Plan.Spell> lies) {
+    List<Plan.FaultWindow> withUnreformedLiars(List<Plan.FaultWindow> lies) {
         if (!chance(0.4)) {
             return lies;
         }
         var lastByGang = lies.stream()
-                .filter(spell -> !spell.trouble().nodes().isEmpty())
-                .collect(Collectors.toMap(spell -> spell.trouble().nodes(), spell -> spell, (_, later) -> later));
+                .filter(window -> !window.fault().nodes().isEmpty())
+                .collect(Collectors.toMap(window -> window.fault().nodes(), window -> window, (_, later) -> later));
         return lies.stream()
-                .map(spell -> lastByGang.containsValue(spell) ? forGood(spell.fromMicros(), spell.trouble()) : spell)
+                .map(window -> lastByGang.containsValue(window) ? forGood(window.fromMicros(), window.fault()) : window)
                 .toList();
     }
 
     /** A real node queues at least 8 MiB for a peer, under some hundred times this load. */
-    List<Plan.Spell> queueLimits() {
-        var spells = new ArrayList<Plan.Spell>();
+    List<Plan.FaultWindow> queueLimits() {
+        var faultWindows = new ArrayList<Plan.FaultWindow>();
         if (chance(0.5)) {
             List<Integer> all = IntStream.range(0, nodes).boxed().toList();
-            spells.add(forGood(1, new Trouble.ShortQueues(all, Math.round(KIB * dice.scale(1_024, 8_192)))));
+            faultWindows.add(forGood(1, new SimFault.ShortQueues(all, Math.round(KIB * dice.scale(1_024, 8_192)))));
         }
         if (chance(0.3)) {
             long fromMicros = moment();
-            var queues = new Trouble.ShortQueues(someNodes(), Math.round(KIB * dice.scale(0.5, 128)));
-            spells.add(new Plan.Spell(fromMicros, Math.min(endMicros, fromMicros + moment()), queues));
+            var queues = new SimFault.ShortQueues(someNodes(), Math.round(KIB * dice.scale(0.5, 128)));
+            faultWindows.add(new Plan.FaultWindow(fromMicros, Math.min(endMicros, fromMicros + moment()), queues));
         }
-        return spells;
+        return faultWindows;
     }
 
-    List<Plan.Spell> hostileMembers() {
-        var spells = new ArrayList<Plan.Spell>();
+    List<Plan.FaultWindow> hostileMembers() {
+        var faultWindows = new ArrayList<Plan.FaultWindow>();
         HostileMembers.Abuse[] abuses = HostileMembers.Abuse.values();
         for (int left = chance(0.3) ? dice.from(1, 2) : 0; left > 0; left--) {
             var abuse = abuses[dice.from(0, abuses.length - 1)];
             var members = new HostileMembers(someNodes(), abuse, dice.chance(0.5), dice.scale(10, 300), endMicros);
-            spells.add(new Plan.Spell(moment(), endMicros, members));
+            faultWindows.add(new Plan.FaultWindow(moment(), endMicros, members));
         }
-        return spells;
+        return faultWindows;
     }
 
-    private Plan.Spell forGood(long fromMicros, Trouble trouble) {
-        return new Plan.Spell(fromMicros, endMicros, new Trouble.ForGood(trouble));
+    private Plan.FaultWindow forGood(long fromMicros, SimFault fault) {
+        return new Plan.FaultWindow(fromMicros, endMicros, new SimFault.ForGood(fault));
     }
 
     private List<Integer> someNodes() {

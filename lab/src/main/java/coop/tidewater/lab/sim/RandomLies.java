@@ -48,30 +48,30 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
     }
 
     /** The liars form one gang or two. Each gang tells one lie after another. */
-    List<Plan.Spell> spells(List<Integer> liars) {
-        var spells = new ArrayList<Plan.Spell>();
+    List<Plan.FaultWindow> faultWindows(List<Integer> liars) {
+        var faultWindows = new ArrayList<Plan.FaultWindow>();
         int split = dice.chance(0.6) ? 0 : dice.from(0, liars.size());
         for (List<Integer> gang : List.of(liars.subList(0, split), liars.subList(split, liars.size()))) {
             long fromMicros = 1 + moment() / 2;
             for (int left = gang.isEmpty() ? 0 : dice.from(1, MAX_LIES); left > 0 && fromMicros < endMicros; left--) {
                 long untilMicros = Math.min(endMicros, fromMicros + 1 + moment());
-                spells.add(new Plan.Spell(fromMicros, untilMicros, lie(gang, liars)));
+                faultWindows.add(new Plan.FaultWindow(fromMicros, untilMicros, lie(gang, liars)));
                 fromMicros = untilMicros + 1;
             }
         }
         if (dice.chance(0.2)) {
             long fromMicros = moment();
-            spells.add(
-                    new Plan.Spell(fromMicros, Math.min(endMicros, fromMicros + moment()), new Trouble.SplitVotes()));
+            faultWindows.add(new Plan.FaultWindow(
+                    fromMicros, Math.min(endMicros, fromMicros + moment()), new SimFault.SplitVotes()));
         }
-        return spells;
+        return faultWindows;
     }
 
     private long moment() {
         return dice.random().nextLong(1, endMicros);
     }
 
-    private Trouble lie(List<Integer> gang, List<Integer> liars) {
+    private SimFault lie(List<Integer> gang, List<Integer> liars) {
         List<Integer> honest = dice.shuffled(nodes).stream()
                 .filter(node -> !liars.contains(node))
                 .toList();
@@ -81,29 +81,29 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
         int burst = dice.oneOf(1, 2, 8);
         int beats = dice.from(1, 10);
         return switch (dice.from(0, 21)) {
-            case 0, 1 -> Trouble.Lie.of(new Fault.Fork(dice.from(2, nodes - 1)), gang);
-            case 2, 3 -> Trouble.Lie.of(new Fault.ForkBomb(), gang);
-            case 4 -> Trouble.Lie.of(new Fault.Withhold(), gang);
-            case 5 -> Trouble.Lie.of(new Fault.Forge(), gang);
+            case 0, 1 -> SimFault.Lie.of(new Fault.Fork(dice.from(2, nodes - 1)), gang);
+            case 2, 3 -> SimFault.Lie.of(new Fault.ForkBomb(), gang);
+            case 4 -> SimFault.Lie.of(new Fault.Withhold(), gang);
+            case 5 -> SimFault.Lie.of(new Fault.Forge(), gang);
             case 6, 7 -> new Twins(gang, honest.subList(0, honest.size() / 2), dice.chance(0.3));
             case 8, 9, 10 ->
-                new Trouble.Lie(
+                new SimFault.Lie(
                         gang, twist + (toAll ? " to all" : " to half"), insider -> Tricks.twist(insider, twist, toAll));
             case 11 ->
-                new Trouble.Lie(
+                new SimFault.Lie(
                         gang,
                         twist + " to " + honest.getFirst(),
                         insider -> Tricks.onlyTo(honest.getFirst(), Tricks.twist(insider, twist, true)));
-            case 12, 13, 14 -> new Trouble.Lie(gang, "flood of " + flood, insider -> new Flooder(insider, flood));
-            case 15 -> new Trouble.Lie(gang, "spoiled shares", _ -> Tricks.spoilShares());
-            case 16 -> new Trouble.Lie(gang, "false vouches", Tricks::vouchFalsely);
-            case 17 -> new Trouble.Lie(gang, "swallowed parcels", Tricks::swallowParcels);
-            case 18 -> new Trouble.Lie(gang, "withheld receipts", _ -> Tricks.withholdReceipts());
-            case 19, 20 -> new Trouble.Lie(gang, "timed witnesses", WitnessTimer::new);
+            case 12, 13, 14 -> new SimFault.Lie(gang, "flood of " + flood, insider -> new Flooder(insider, flood));
+            case 15 -> new SimFault.Lie(gang, "spoiled shares", _ -> Tricks.spoilShares());
+            case 16 -> new SimFault.Lie(gang, "false vouches", Tricks::vouchFalsely);
+            case 17 -> new SimFault.Lie(gang, "swallowed batches", Tricks::swallowParcels);
+            case 18 -> new SimFault.Lie(gang, "withheld receipts", _ -> Tricks.withholdReceipts());
+            case 19, 20 -> new SimFault.Lie(gang, "timed witnesses", WitnessTimer::new);
             default ->
                 toAll
-                        ? new Trouble.Lie(gang, "naming a relic", Antiquarian::new)
-                        : new Trouble.Lie(gang, "hoarding", insider -> new Hoarder(insider, burst, beats));
+                        ? new SimFault.Lie(gang, "naming an ancient parent", Antiquarian::new)
+                        : new SimFault.Lie(gang, "hoarding", insider -> new Hoarder(insider, burst, beats));
         };
     }
 }

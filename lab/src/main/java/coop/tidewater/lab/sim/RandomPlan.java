@@ -67,7 +67,7 @@ final class RandomPlan {
         Topology topology = topology();
         long startMicros = Micros.ofMillis(dice.from(0, 3_000));
         long endMicros = startMicros + Micros.ofSeconds(seconds);
-        var spells = new ArrayList<>(new RandomTroubles(dice, nodes, topology, endMicros).draw());
+        var faultWindows = new ArrayList<>(new RandomFaults(dice, nodes, topology, endMicros).draw());
         boolean losesDisks = dice.chance(0.4);
         // Dice of their own, so that a new kind of lie leaves the rest of each seed's plan as it was.
         var lies = new RandomLies(new Dice(new SplittableRandom(~seed).split()), nodes, endMicros);
@@ -77,13 +77,13 @@ final class RandomPlan {
         if (losesDisks) {
             List<Integer> shuffled = dice.shuffled(nodes);
             liars = shuffled.subList(0, hardships.liarsBesideLostDisks());
-            spells.addAll(new RandomReturns(dice, nodes, endMicros).draw(shuffled, liars.size()));
+            faultWindows.addAll(new RandomDiskLosses(dice, nodes, endMicros).draw(shuffled, liars.size()));
         } else {
             liars = lies.liars();
         }
-        spells.addAll(hardships.withUnreformedLiars(lies.spells(liars)));
-        spells.addAll(hardships.queueLimits());
-        spells.addAll(hardships.hostileMembers());
+        faultWindows.addAll(hardships.withUnreformedLiars(lies.faultWindows(liars)));
+        faultWindows.addAll(hardships.queueLimits());
+        faultWindows.addAll(hardships.hostileMembers());
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
         return new Plan(
                 seed,
@@ -94,7 +94,7 @@ final class RandomPlan {
                 new Costs(dice.micros(0.000_2, 0.03), dice.scale(5, 500), hardships.noise()),
                 true,
                 startMicros,
-                spells,
+                faultWindows,
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
                 lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1));
@@ -113,7 +113,7 @@ final class RandomPlan {
                 .withEarlyDecisions(true);
     }
 
-    /** Few parents make for split votes, and a narrow uplink for parcels. */
+    /** Few parents make for split votes, and a narrow uplink for batches. */
     private Pace pace() {
         long uplink = dice.chance(0.3)
                 ? Math.round(nodes * dice.scale(20_000, 200_000))

@@ -24,7 +24,7 @@ record Result(
         Hash lastBlock,
         ObjectNode details) {
 
-    static Result of(World world, Chronicle chronicle, long simulatedMicros) {
+    static Result of(World world, RunRecorder recorder, long simulatedMicros) {
         Tally tally = Tally.empty(world.plan().workload());
         world.clients().forEach(clients -> tally.add(clients.tally()));
         var counts = new Counts();
@@ -32,7 +32,7 @@ record Result(
         world.honestMachines().forEach(machine -> counts.add(machine.counts()));
         counts.add(
                 "events_in_stalls_after_a_change_of_roster",
-                world.referee().stalls().eventsJudgedInLaterEpochs());
+                world.monitor().quorums().eventsJudgedInLaterEpochs());
         world.honestMachines()
                 .forEach(machine -> counts.add(
                         "links_overflowed", machine.port().queueLimits().overflows()));
@@ -41,18 +41,18 @@ record Result(
                 world.machines().stream().filter(Machine::hasForkedUnawares).count());
         return new Result(
                 world.plan().seed(),
-                world.referee().violations(),
+                world.monitor().violations(),
                 Waits.sum(tally.byPhase()),
                 tally.healthyEntry(),
-                chronicle.maxEventsHeld(),
+                recorder.maxEventsHeld(),
                 counts,
                 simulatedMicros,
                 world.honestMachines()
                         .getFirst()
-                        .books()
+                        .ledger()
                         .certified()
                         .hash(world.genesis().hash()),
-                world.plan().isRealistic() ? Json.object() : new Details(world, chronicle, tally).toJson());
+                world.plan().isRealistic() ? SimJson.object() : new RunReport(world, recorder, tally).toJson());
     }
 
     boolean passed() {

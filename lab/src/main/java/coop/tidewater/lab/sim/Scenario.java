@@ -47,7 +47,7 @@ record Scenario(
      *
      * @param untilShare of the second phase
      */
-    record Strike(Function<Candidates, Trouble> trouble, boolean beginsEarly, double untilShare) {}
+    record Strike(Function<Candidates, SimFault> fault, boolean beginsEarly, double untilShare) {}
 
     /** A size at which the scenario is run with {@code --check}, and the limits on the median of its seeds there. */
     record Check(
@@ -58,7 +58,7 @@ record Scenario(
             Scaling scaling,
             Genesis.Discipline discipline,
             ClientKind client,
-            List<Limit> limits) {
+            List<FigureLimit> limits) {
         @Override
         public String toString() {
             return nodes + " nodes"
@@ -104,25 +104,25 @@ record Scenario(
                         .boxed()
                         .toList(),
                 watched);
-        var spells = new ArrayList<Plan.Spell>();
+        var faultWindows = new ArrayList<Plan.FaultWindow>();
         for (Strike strike : strikes) {
             double fromSeconds = population.workload().startSeconds(1);
             double forSeconds = population.workload().phases().get(1).seconds() * strike.untilShare();
-            spells.add(new Plan.Spell(
+            faultWindows.add(new Plan.FaultWindow(
                     micros(strike.beginsEarly() ? 0 : fromSeconds),
                     micros(fromSeconds + forSeconds),
-                    strike.trouble().apply(candidates)));
+                    strike.fault().apply(candidates)));
         }
         for (FaultPlan.Strike strike : FaultPlan.of(population).strikes()) {
             Fault fault = strike.fault();
             if (fault.effect() instanceof Fault.OldDisk) {
                 long copiedMicros = micros(fault.atSeconds() / 2);
-                spells.add(new Plan.Spell(copiedMicros, copiedMicros, new Trouble.Backup(strike.nodes())));
+                faultWindows.add(new Plan.FaultWindow(copiedMicros, copiedMicros, new SimFault.Backup(strike.nodes())));
             }
-            spells.add(new Plan.Spell(
+            faultWindows.add(new Plan.FaultWindow(
                     micros(fault.atSeconds()),
                     micros(fault.endSeconds()),
-                    Trouble.of(fault.effect(), strike.nodes(), nodes)));
+                    SimFault.of(fault.effect(), strike.nodes(), nodes)));
         }
         return new Plan(
                 seed,
@@ -133,7 +133,7 @@ record Scenario(
                 tuning.costs(),
                 false,
                 START_MICROS,
-                spells,
+                faultWindows,
                 watched,
                 hotShare,
                 Membership.of(nodes, discipline));

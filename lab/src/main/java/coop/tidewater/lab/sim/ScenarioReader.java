@@ -123,7 +123,7 @@ final class ScenarioReader {
         if (workload == null || workload.phases().size() < 2) {
             throw new IllegalArgumentException("a fault must follow a load of two phases or more");
         }
-        BiFunction<List<Integer>, Integer, Trouble> effect = readEffect();
+        BiFunction<List<Integer>, Integer, SimFault> effect = readEffect();
         Function<Candidates, List<Integer>> chosen = readNodes();
         boolean beginsEarly = skip("from-the-start");
         double untilShare = skip("until") ? number("%") / 100 : 1;
@@ -132,7 +132,7 @@ final class ScenarioReader {
     }
 
     /** Of the nodes that it hits, and the number of all. */
-    private BiFunction<List<Integer>, Integer, Trouble> readEffect() {
+    private BiFunction<List<Integer>, Integer, SimFault> readEffect() {
         String word = next();
         return switch (word) {
             case "kill" -> as(new Fault.Kill());
@@ -143,8 +143,8 @@ final class ScenarioReader {
             case "fork-bomb" -> as(new Fault.ForkBomb());
             case "withhold" -> as(new Fault.Withhold());
             case "forge" -> as(new Fault.Forge());
-            case "hoard" -> (nodes, _) -> new Trouble.Lie(nodes, "hoarding", insider -> new Hoarder(insider, 2, 10));
-            case "outdate" -> (nodes, _) -> new Trouble.LostDisk(nodes, Trouble.LostDisk.Loss.WRONG_RECORD);
+            case "hoard" -> (nodes, _) -> new SimFault.Lie(nodes, "hoarding", insider -> new Hoarder(insider, 2, 10));
+            case "outdate" -> (nodes, _) -> new SimFault.LostDisk(nodes, SimFault.LostDisk.Loss.WRONG_RECORD);
             case "delay" -> links(Conditions.TARGET.withDelay(Micros.ofMillis(number("ms"))));
             case "loss" -> links(Conditions.TARGET.withLoss(number("%") / 100));
             case "uplink" -> links(Conditions.TARGET.withUplink(number("mbit")));
@@ -152,13 +152,13 @@ final class ScenarioReader {
         };
     }
 
-    private static BiFunction<List<Integer>, Integer, Trouble> as(Fault.Effect effect) {
-        return (nodes, all) -> Trouble.of(effect, nodes, all);
+    private static BiFunction<List<Integer>, Integer, SimFault> as(Fault.Effect effect) {
+        return (nodes, all) -> SimFault.of(effect, nodes, all);
     }
 
-    private static BiFunction<List<Integer>, Integer, Trouble> links(Conditions conditions) {
+    private static BiFunction<List<Integer>, Integer, SimFault> links(Conditions conditions) {
         return (nodes, all) ->
-                nodes.size() == all ? new Trouble.PoorNetwork(conditions) : new Trouble.PoorLink(nodes, conditions);
+                nodes.size() == all ? new SimFault.PoorNetwork(conditions) : new SimFault.PoorLink(nodes, conditions);
     }
 
     private Function<Candidates, List<Integer>> readNodes() {
@@ -217,7 +217,7 @@ final class ScenarioReader {
             }
             checks.getLast()
                     .limits()
-                    .add(new Limit(figure, isUpper, Double.parseDouble(next().replaceFirst("ms$", ""))));
+                    .add(new FigureLimit(figure, isUpper, Double.parseDouble(next().replaceFirst("ms$", ""))));
         }
     }
 

@@ -113,7 +113,7 @@ public final class SimCommand implements Callable<Integer> {
     private SimOptions tuning;
 
     private final Path root;
-    private final Summary summary = new Summary();
+    private final SweepSummary summary = new SweepSummary();
 
     public SimCommand() {
         this(Path.of(System.getProperty("commons.root", ".")));
@@ -147,7 +147,7 @@ public final class SimCommand implements Callable<Integer> {
         ObjectNode report = scenarioName != null
                 ? runScenario(ScenarioReader.read(root, scenarioName))
                 : workloadFile != null ? runScenario(Scenario.of(Workload.read(workloadFile))) : runRandomSeeds();
-        report.put("wall_seconds", Json.rounded((System.nanoTime() - startNanos) / 1e9));
+        report.put("wall_seconds", SimJson.rounded((System.nanoTime() - startNanos) / 1e9));
         if (jsonFile != null) {
             Files.writeString(jsonFile, report.toPrettyString() + "\n");
         }
@@ -163,7 +163,7 @@ public final class SimCommand implements Callable<Integer> {
     private ObjectNode runScenario(Scenario scenario) {
         int size = Objects.requireNonNullElse(nodes, SCENARIO_NODES);
         double seconds = Objects.requireNonNullElse(peakSeconds, scenario.peakSeconds());
-        ObjectNode report = Json.object()
+        ObjectNode report = SimJson.object()
                 .put(workloadFile == null ? "scenario" : "workload", scenario.name())
                 .put("nodes", size)
                 .put(
@@ -202,7 +202,7 @@ public final class SimCommand implements Callable<Integer> {
     /** Small runs have a thread each, which wastes less than sharing them. Large ones would not fit in memory so. */
     private int checkLimits() {
         boolean isLarge = nodes != null && nodes > MAX_NODES_SIDE_BY_SIDE;
-        var verdicts = new ArrayList<BooleanSupplier>();
+        var eventChecks = new ArrayList<BooleanSupplier>();
         try (ExecutorService pool = Executors.newFixedThreadPool(isLarge ? 1 : threads)) {
             for (String name : scenarioName == null ? ScenarioReader.names(root) : List.of(scenarioName)) {
                 Scenario scenario = ScenarioReader.read(root, name);
@@ -212,15 +212,16 @@ public final class SimCommand implements Callable<Integer> {
                                     () -> measure(scenario, check, check.firstSeed() + offset, isLarge ? threads : 1),
                                     pool))
                             .toList();
-                    verdicts.add(() -> keepsLimits(
+                    eventChecks.add(() -> keepsLimits(
                             name,
                             check,
                             reports.stream().map(CompletableFuture::join).toList()));
                 }
             }
-            require(!verdicts.isEmpty(), "no limits are given for that");
-            long failures =
-                    verdicts.stream().filter(verdict -> !verdict.getAsBoolean()).count();
+            require(!eventChecks.isEmpty(), "no limits are given for that");
+            long failures = eventChecks.stream()
+                    .filter(verdict -> !verdict.getAsBoolean())
+                    .count();
             return failures == 0 && summary.failedSeeds().isEmpty() ? 0 : 1;
         }
     }
@@ -229,14 +230,14 @@ public final class SimCommand implements Callable<Integer> {
         var population = new Population(scenario.workload(check.peakSeconds(), check.scaling()), check.nodes());
         Result result =
                 run(scenario.plan(seed, population, tuning, check.discipline()).with(check.client()), runThreads);
-        var alone = new Summary();
+        var alone = new SweepSummary();
         alone.add(result);
         return alone.toJson().setAll(result.details());
     }
 
     private boolean keepsLimits(String name, Scenario.Check check, List<ObjectNode> reports) {
         boolean keptAll = true;
-        for (Limit limit : check.limits()) {
+        for (FigureLimit limit : check.limits()) {
             double value = limit.medianOf(reports);
             keptAll &= limit.allows(value);
             say("%-6s %s at %s: %s, is %s".formatted(limit.allows(value) ? "ok" : "FAILED", name, check, limit, value));
@@ -256,7 +257,7 @@ public final class SimCommand implements Callable<Integer> {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        ObjectNode report = Json.object().put("nodes", nodes).put("model", REALISTIC + LINKS);
+        ObjectNode report = SimJson.object().put("nodes", nodes).put("model", REALISTIC + LINKS);
         report.putObject("options").put("first_seed", firstSeed);
         return report.setAll(summary.toJson());
     }

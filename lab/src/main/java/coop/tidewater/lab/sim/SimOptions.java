@@ -60,14 +60,14 @@ final class SimOptions {
         if (fields.isEmpty()) {
             return pace;
         }
-        ObjectNode json = Json.MAPPER.valueToTree(pace);
+        ObjectNode json = SimJson.MAPPER.valueToTree(pace);
         fields.forEach((field, value) -> {
             if (!json.has(field)) {
                 throw new IllegalArgumentException("a pace has no field " + field + ", only " + json.propertyNames());
             }
             json.put(field, value);
         });
-        return Json.MAPPER.treeToValue(json, Pace.class);
+        return SimJson.MAPPER.treeToValue(json, Pace.class);
     }
 
     Rules rules(int rosterSize) {

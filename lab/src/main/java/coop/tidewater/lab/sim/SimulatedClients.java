@@ -10,8 +10,8 @@ import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Timers;
 import coop.tidewater.lab.crowd.Variation;
-import coop.tidewater.lab.sim.store.Fate;
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.store.ActionStatus;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -29,7 +29,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** One share of the benchmark's own {@link Clients}, on an agenda, with the trips to the nodes' desks and back. */
+/** One share of the benchmark's own {@link Clients}, on an actor, with the trips to the nodes' APIs and back. */
 final class SimulatedClients implements Timers, NodeApi {
     private static final Reply TAKEN = new Reply.Taken();
     private static final Reply REFUSED = new Reply.Failed(new Problem(Problem.Code.OVERLOADED, ""));
@@ -37,14 +37,14 @@ final class SimulatedClients implements Timers, NodeApi {
     private static final Reply UNREACHABLE = new Reply.Failed(new Problem(Problem.Code.UNREACHABLE, ""));
 
     /** A node has said that the action's number is used, and had no receipt for it. */
-    record Closure(Action action, Fate.Closed fate) {}
+    record Closure(Action action, ActionStatus.Closed status) {}
 
     /** An action that a client has the receipt of. */
     record Saved(Action action, long position) {}
 
     private final World world;
     private final Plan plan;
-    private final Agenda agenda;
+    private final Actor actor;
     private final Stage stage;
     private final DeviceConnections devices;
     private final ClientHistory history;
@@ -55,16 +55,21 @@ final class SimulatedClients implements Timers, NodeApi {
     /** Kept only where the ledgers can prove an account, which must then show it. */
     private final Map<Long, Saved> lastSaved = new HashMap<>();
 
-    SimulatedClients(World world, Share share, Agenda agenda) {
+    SimulatedClients(World world, Share share, Actor actor) {
         this.world = world;
         this.plan = world.plan();
-        this.agenda = agenda;
+        this.actor = actor;
         Hash network = world.genesis().hash();
         var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
-        devices = new DeviceConnections(world, agenda);
+        devices = new DeviceConnections(world, actor);
         stage = new Stage(
-                world.cast(), new PlannedHealth(plan), share, network, new CheapSigner(plan, network), variation);
-        history = new ClientHistory(world.referee().findings());
+                world.cast(),
+                new PlannedHealth(plan),
+                share,
+                network,
+                new StandInActionSigner(plan, network),
+                variation);
+        history = new ClientHistory(world.monitor().findings());
         clients = new Clients(stage, this, this, history);
         arrivals = new Arrivals(stage, 0, drawn::add);
         awaitCue();
@@ -88,12 +93,12 @@ final class SimulatedClients implements Timers, NodeApi {
 
     @Override
     public double seconds() {
-        return Micros.toSeconds(agenda.nowMicros() - plan.startMicros());
+        return Micros.toSeconds(actor.nowMicros() - plan.startMicros());
     }
 
     @Override
     public void at(double seconds, Runnable task) {
-        agenda.at(plan.startMicros() + Micros.ofSeconds(seconds) + 1, task);
+        actor.at(plan.startMicros() + Micros.ofSeconds(seconds) + 1, task);
     }
 
     @Override
@@ -107,7 +112,7 @@ final class SimulatedClients implements Timers, NodeApi {
     }
 
     private void submit(Action action, boolean isRepeat, boolean isDevice, int node, Listener listener) {
-        Desk.Client client = clientFor(action.signer(), isDevice, node, listener);
+        SimulatedApi.Client client = clientFor(action.signer(), isDevice, node, listener);
         Optional<Runnable> onTaken = plan.client().wantsAcknowledgementOf(action)
                 ? Optional.of(() -> listener.hear(TAKEN, node, seconds()))
                 : Optional.empty();
@@ -115,26 +120,26 @@ final class SimulatedClients implements Timers, NodeApi {
                 action.signer(),
                 client,
                 node,
-                desk -> desk.submit(
+                api -> api.submit(
                         client,
                         action,
                         isRepeat,
                         onTaken,
-                        fate -> listener.hear(replyTo(action, fate), node, seconds())));
+                        status -> listener.hear(replyTo(action, status), node, seconds())));
     }
 
     /** Whatever the query, it is the reader's account that is proved, and that is checked. */
     @Override
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
-        Desk.Client client = clientFor(reader, stage.hasDevice(reader, seconds()), node, listener);
+        SimulatedApi.Client client = clientFor(reader, stage.hasDevice(reader, seconds()), node, listener);
         Optional<Saved> saved = Optional.ofNullable(lastSaved.get(reader));
         ask(
                 reader,
                 client,
                 node,
-                desk -> desk.read(client, reader, minPosition, answer -> {
-                    answer.flatMap(Desk.Read::proof)
-                            .ifPresent(proof -> world.referee().proved(proof, saved));
+                api -> api.read(client, reader, minPosition, answer -> {
+                    answer.flatMap(SimulatedApi.Read::proof)
+                            .ifPresent(proof -> world.monitor().proved(proof, saved));
                     listener.hear(
                             answer.<Reply>map(read -> new Reply.Value(read.block(), false))
                                     .orElse(NOT_READY),
@@ -156,30 +161,30 @@ final class SimulatedClients implements Timers, NodeApi {
         });
     }
 
-    private Reply replyTo(Action action, Fate fate) {
-        return switch (fate) {
-            case Fate.Open _ -> REFUSED;
-            case Fate.Receipted(long position, Outcome outcome, BlockHeader block) -> {
+    private Reply replyTo(Action action, ActionStatus status) {
+        return switch (status) {
+            case ActionStatus.Open _ -> REFUSED;
+            case ActionStatus.Receipted(long position, Outcome outcome, BlockHeader block) -> {
                 if (plan.isRealistic()) {
                     lastSaved.put(action.signer(), new Saved(action, position));
                 }
                 yield new Reply.Receipted(position, outcome, block);
             }
-            case Fate.Closed closed -> {
+            case ActionStatus.Closed closed -> {
                 closures.add(new Closure(action, closed));
                 yield new Reply.Forgotten(
-                        (closed.saysAskAnother() ? GivingUp.TOLD_TO_ASK_ANOTHER : GivingUp.TOLD_ALREADY_USED)
+                        (closed.saysAskAnother() ? GiveUpReason.TOLD_TO_ASK_ANOTHER : GiveUpReason.TOLD_ALREADY_USED)
                                 .countName());
             }
         };
     }
 
-    private Desk.Client clientFor(long account, boolean isDevice, int node, Listener listener) {
+    private SimulatedApi.Client clientFor(long account, boolean isDevice, int node, Listener listener) {
         int homeNode = world.cast().homeOf((int) account) % plan.nodes();
-        return new Desk.Client(agenda, homeNode, isDevice, () -> listener.hear(UNREACHABLE, node, seconds()));
+        return new SimulatedApi.Client(actor, homeNode, isDevice, () -> listener.hear(UNREACHABLE, node, seconds()));
     }
 
-    private void ask(long account, Desk.Client client, int node, Consumer<Desk> request) {
+    private void ask(long account, SimulatedApi.Client client, int node, Consumer<SimulatedApi> request) {
         Machine machine = world.machines().get(node);
         if (client.isDevice()) {
             devices.whenOpen(account, client, machine, () -> machine.ask(client, request));

@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One run: it starts the nodes, brings on the plan's troubles, heals them, and then demands progress of every node. */
+/** One run: it starts the nodes, brings on the plan's faults, heals them, and then demands progress of every node. */
 final class Simulation {
-    /** How long after the last trouble and the last action every node must be serving, with nothing left open. */
+    /** How long after the last fault and the last action every node must be serving, with nothing left open. */
     private static final long PATIENCE_MICROS = Micros.ofSeconds(120);
 
     private static final long LOOK_MICROS = Micros.ofMillis(100);
@@ -24,55 +24,55 @@ final class Simulation {
     private final Plan plan;
     private final Scheduler scheduler;
     private final World world;
-    private final Chronicle chronicle;
+    private final RunRecorder recorder;
     private final Operators operators;
-    private final Cues cues;
+    private final Interventions interventions;
     private final List<Probe> probes = new ArrayList<>();
 
-    private Simulation(Plan plan, Scheduler scheduler, Consumer<Chronicle.Second> onlooker) {
+    private Simulation(Plan plan, Scheduler scheduler, Consumer<RunRecorder.Second> observer) {
         this.plan = plan;
         this.scheduler = scheduler;
         this.world = new World(plan, scheduler);
         this.operators = new Operators(world);
-        this.chronicle = new Chronicle(world, onlooker);
-        this.cues = world.cues();
+        this.recorder = new RunRecorder(world, observer);
+        this.interventions = world.interventions();
         long scatterMicros = plan.costs().noise().scatterMicros();
         world.machines()
                 .forEach(machine -> world.changeAt(machine.random().nextLong(scatterMicros + 1), machine::start));
-        for (Plan.Spell spell : plan.spells()) {
-            world.changeAt(spell.fromMicros(), () -> spell.trouble().begin(world));
-            world.changeAt(spell.untilMicros(), () -> spell.trouble().end(world));
+        for (Plan.FaultWindow window : plan.faultWindows()) {
+            world.changeAt(window.fromMicros(), () -> window.fault().begin(world));
+            world.changeAt(window.untilMicros(), () -> window.fault().end(world));
         }
         int peak = plan.workload().peakPhase();
-        cues.at(plan.phaseMicros(peak), chronicle::peakBegins);
-        cues.at(plan.phaseMicros(peak + 1), chronicle::peakEnds);
+        interventions.at(plan.phaseMicros(peak), recorder::peakBegins);
+        interventions.at(plan.phaseMicros(peak + 1), recorder::peakEnds);
     }
 
     static Result run(Plan plan, int threads) {
         return run(plan, threads, _ -> {});
     }
 
-    static Result run(Plan plan, int threads, Consumer<Chronicle.Second> onlooker) {
+    static Result run(Plan plan, int threads, Consumer<RunRecorder.Second> observer) {
         try (var scheduler = new Scheduler(plan.topology().shortestMicros(), threads)) {
-            var simulation = new Simulation(plan, scheduler, onlooker);
+            var simulation = new Simulation(plan, scheduler, observer);
             try {
                 simulation.play();
             } catch (RuntimeException failure) {
                 simulation.crashed(failure);
             }
-            return Result.of(simulation.world, simulation.chronicle, scheduler.nowMicros());
+            return Result.of(simulation.world, simulation.recorder, scheduler.nowMicros());
         }
     }
 
     private void play() {
         long calmMicros = Math.max(plan.loadEndMicros(), plan.healedMicros());
-        advanceUntil(() -> cues.isEmpty() && scheduler.nowMicros() >= calmMicros, Micros.NEVER);
+        advanceUntil(() -> interventions.isEmpty() && scheduler.nowMicros() >= calmMicros, Micros.NEVER);
         double nowSeconds = world.crowds().getFirst().seconds();
         world.honestMachines()
                 .forEach(machine -> probes.add(world.clients().getFirst().probe(machine.id(), nowSeconds, () -> {})));
         if (!advanceUntil(() -> unfinishedBusiness().isEmpty(), calmMicros + PATIENCE_MICROS)) {
             unfinishedBusiness()
-                    .ifPresent(what -> world.referee().broken(Promise.P6, "long after all had healed, " + what));
+                    .ifPresent(what -> world.monitor().broken(Promise.P6, "long after all had healed, " + what));
         }
         if (isSound()) {
             FinalAudit.of(world);
@@ -86,13 +86,13 @@ final class Simulation {
                 return false;
             }
             long lookMicros = scheduler.nowMicros() + LOOK_MICROS;
-            while (!cues.isEmpty() && cues.nextMicros() <= lookMicros) {
-                scheduler.runUntil(cues.nextMicros());
-                cues.runNext();
+            while (!interventions.isEmpty() && interventions.nextMicros() <= lookMicros) {
+                scheduler.runUntil(interventions.nextMicros());
+                interventions.runNext();
             }
             scheduler.runUntil(lookMicros);
             operators.meet(lookMicros);
-            chronicle.look(lookMicros);
+            recorder.look(lookMicros);
         }
         return true;
     }
@@ -102,15 +102,15 @@ final class Simulation {
             return Optional.of("the operators had not got their motions through");
         }
         long finalPosition = world.machines().stream()
-                .mapToLong(machine -> machine.books().certified().position())
+                .mapToLong(machine -> machine.ledger().certified().position())
                 .max()
                 .orElseThrow();
         for (Machine machine : world.honestMachines()) {
             Progress progress = machine.progress().orElseThrow();
             boolean isAuthoring = progress.waitingFor().isEmpty()
-                    && machine.conduct().epoch() == progress.epoch()
-                    && machine.conduct().highestRound() >= progress.decidedRound();
-            if (!isAuthoring || machine.books().certified().position() < finalPosition) {
+                    && machine.sendMonitor().epoch() == progress.epoch()
+                    && machine.sendMonitor().highestRound() >= progress.decidedRound();
+            if (!isAuthoring || machine.ledger().certified().position() < finalPosition) {
                 return Optional.of("node " + machine.id() + " was not keeping up: " + progress);
             }
         }
@@ -125,13 +125,13 @@ final class Simulation {
     }
 
     private boolean isSound() {
-        return world.referee().violations().isEmpty();
+        return world.monitor().violations().isEmpty();
     }
 
     /** A real node would have halted. */
     private void crashed(RuntimeException failure) {
         var trace = new StringWriter();
         failure.printStackTrace(new PrintWriter(trace));
-        world.referee().broken(Promise.P6, "a node failed: " + trace);
+        world.monitor().broken(Promise.P6, "a node failed: " + trace);
     }
 }

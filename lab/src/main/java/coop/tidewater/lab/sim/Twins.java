@@ -1,8 +1,8 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.lab.sim.time.Agenda;
-import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.lab.sim.time.Actor;
+import coop.tidewater.lab.sim.time.ScheduledTask;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
@@ -17,15 +17,15 @@ import java.util.TreeMap;
  *
  * @param areApart whether the two sides hear nothing of each other through the twins. If not, only own events are split
  */
-record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) implements Trouble {
+record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) implements SimFault {
     @Override
     public void begin(World world) {
         var copies = new TreeMap<Integer, Machine>();
         for (Machine original : world.machines(nodes)) {
             Machine copy = original.twin();
             copies.put(original.id(), copy);
-            original.corrupt(new Original(new Mole(world, original), copy));
-            copy.corrupt(new Copy(new Mole(world, copy), copies));
+            original.corrupt(new Original(new SimulatedInsider(world, original), copy));
+            copy.corrupt(new Copy(new SimulatedInsider(world, copy), copies));
         }
         world.wireTogether(List.copyOf(copies.values()));
         copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes()));
@@ -36,15 +36,15 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
         world.machines(nodes).forEach(machine -> machine.corrupt(Middleman.NONE));
     }
 
-    private boolean crossesSides(Message message, Mole sender) {
-        return !areApart && !(message instanceof CompactEvent sketch && sender.isOwn(sketch.ref()));
+    private boolean crossesSides(Message message, SimulatedInsider sender) {
+        return !areApart && !(message instanceof CompactEvent compact && sender.isOwn(compact.ref()));
     }
 
     private final class Original implements Middleman {
-        private final Mole self;
+        private final SimulatedInsider self;
         private final Machine copy;
 
-        Original(Mole self, Machine copy) {
+        Original(SimulatedInsider self, Machine copy) {
             this.self = self;
             this.copy = copy;
         }
@@ -73,10 +73,10 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
     }
 
     private final class Copy implements Middleman {
-        private final Mole self;
+        private final SimulatedInsider self;
         private final Map<Integer, Machine> copies;
 
-        Copy(Mole self, Map<Integer, Machine> copies) {
+        Copy(SimulatedInsider self, Map<Integer, Machine> copies) {
             this.self = self;
             this.copies = copies;
         }
@@ -85,13 +85,14 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
         public void outgoing(int peer, Message message, Channel links) {
             Machine other = copies.get(peer);
             if (other != null) {
-                Agenda agenda = self.machine().agenda();
+                Actor actor = self.machine().actor();
                 long arrivalMicros =
-                        agenda.nowMicros() + self.world().plan().topology().oneWayMicros(self.self(), peer);
-                agenda.post(
-                        other.agenda(),
+                        actor.nowMicros() + self.world().plan().topology().oneWayMicros(self.self(), peer);
+                actor.post(
+                        other.actor(),
                         arrivalMicros,
-                        Task.of(() -> other.process().ifPresent(process -> process.received(self.self(), message))));
+                        ScheduledTask.of(
+                                () -> other.process().ifPresent(process -> process.received(self.self(), message))));
             } else if (secondSide.contains(peer) || crossesSides(message, self)) {
                 links.pass(peer, message);
             }

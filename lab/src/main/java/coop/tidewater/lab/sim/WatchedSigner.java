@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells an event that this process has just made from one of the node's own that came back from a peer. */
 final class WatchedSigner implements Signer {
-    private final Signer notary;
+    private final Signer signer;
     private @Nullable Hash lastSigned;
 
-    WatchedSigner(Signer notary) {
-        this.notary = notary;
+    WatchedSigner(Signer signer) {
+        this.signer = signer;
     }
 
     boolean hasJustSigned(Event event) {
@@ -26,31 +26,31 @@ final class WatchedSigner implements Signer {
     @Override
     public Signature signEvent(Hash event) {
         lastSigned = event;
-        return notary.signEvent(event);
+        return signer.signEvent(event);
     }
 
     @Override
     public boolean holds(Seat seat) {
-        return notary.holds(seat);
+        return signer.holds(seat);
     }
 
     @Override
     public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
-        return notary.isEventSignedBy(creator, event, signature);
+        return signer.isEventSignedBy(creator, event, signature);
     }
 
     @Override
     public BlsSignature signBlock(Hash block) {
-        return notary.signBlock(block);
+        return signer.signBlock(block);
     }
 
     @Override
     public Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
-        return notary.aggregate(shares);
+        return signer.aggregate(shares);
     }
 
     @Override
     public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
-        return notary.isBlockSignedBy(signers, block, aggregate);
+        return signer.isBlockSignedBy(signers, block, aggregate);
     }
 }

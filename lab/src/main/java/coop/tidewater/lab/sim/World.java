@@ -5,7 +5,7 @@ import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.sim.net.Network;
-import coop.tidewater.lab.sim.store.Logbook;
+import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.protocol.Genesis;
@@ -15,19 +15,19 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Everything in one run: the machines, the network between them, their clients, and the referee. */
+/** Everything in one run: the machines, the network between them, their clients, and the monitor. */
 final class World {
     /** Enough that drawing 40,000 actions a second keeps no thread waiting. Fixed, as it decides the run. */
     private static final int CROWDS_AT_SCALE = 4;
 
     private final Plan plan;
-    private final Foundation foundation;
+    private final InitialState initialState;
     private final Genesis genesis;
     private final ReplicaSettings settings;
     private final Network network;
-    private final Referee referee;
-    private final Verdicts verdicts;
-    private final Cues cues = new Cues();
+    private final SafetyMonitor monitor;
+    private final EventChecks eventChecks;
+    private final Interventions interventions = new Interventions();
     private final Cast cast;
     private final List<Machine> machines = new ArrayList<>();
     private final List<SimulatedClients> crowds = new ArrayList<>();
@@ -35,28 +35,29 @@ final class World {
 
     World(Plan plan, Scheduler scheduler) {
         this.plan = plan;
-        referee = new Referee(plan.nodes());
-        cast = new Cast(plan.population(), plan.isRealistic() ? Foundation.CREDITS_EACH : Population.STARTING_CREDITS);
-        foundation = Foundation.of(plan, cast);
-        genesis = foundation.genesis();
-        verdicts = new Verdicts(genesis.hash());
+        monitor = new SafetyMonitor(plan.nodes());
+        cast = new Cast(
+                plan.population(), plan.isRealistic() ? InitialState.CREDITS_EACH : Population.STARTING_CREDITS);
+        initialState = InitialState.of(plan, cast);
+        genesis = initialState.genesis();
+        eventChecks = new EventChecks(genesis.hash());
         settings = new ReplicaSettings(
-                plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), foundation.replayLimit());
+                plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), initialState.replayLimit());
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         var random = new SplittableRandom(plan.seed());
         int crowdCount = plan.isRealistic() ? 1 : CROWDS_AT_SCALE;
         for (int crowd = 0; crowd < crowdCount; crowd++) {
-            crowds.add(new SimulatedClients(this, new Share(crowd, crowdCount), scheduler.newAgenda()));
+            crowds.add(new SimulatedClients(this, new Share(crowd, crowdCount), scheduler.newActor()));
         }
         for (int node = 0; node < plan.nodes(); node++) {
-            Logbook logbook = foundation.logbooks().apply(random.split());
+            NodeLog log = initialState.logs().apply(random.split());
             machines.add(new Machine(
                     this,
                     node,
-                    scheduler.newAgenda(),
+                    scheduler.newActor(),
                     random.split(),
-                    logbook,
-                    foundation.books().apply(random.split())));
+                    log,
+                    initialState.ledger().apply(random.split())));
         }
     }
 
@@ -64,8 +65,8 @@ final class World {
         return plan;
     }
 
-    Foundation foundation() {
-        return foundation;
+    InitialState initialState() {
+        return initialState;
     }
 
     Genesis genesis() {
@@ -82,22 +83,22 @@ final class World {
 
     /** For what may change who reaches whom. */
     void changeAt(long micros, Runnable change) {
-        cues.at(micros, () -> {
+        interventions.at(micros, () -> {
             change.run();
-            referee.stalls().regrouped(groups());
+            monitor.quorums().regrouped(groups());
         });
     }
 
-    Cues cues() {
-        return cues;
+    Interventions interventions() {
+        return interventions;
     }
 
-    Verdicts verdicts() {
-        return verdicts;
+    EventChecks eventChecks() {
+        return eventChecks;
     }
 
-    Referee referee() {
-        return referee;
+    SafetyMonitor monitor() {
+        return monitor;
     }
 
     Cast cast() {
@@ -145,13 +146,13 @@ final class World {
     }
 
     boolean isSigning(Machine machine) {
-        return machine.conduct().highestRound() >= highestRound() - 1;
+        return machine.sendMonitor().highestRound() >= highestRound() - 1;
     }
 
     /** The highest round that anyone has signed an event of. */
     long highestRound() {
         return machines.stream()
-                .mapToLong(machine -> machine.conduct().highestRound())
+                .mapToLong(machine -> machine.sendMonitor().highestRound())
                 .max()
                 .orElseThrow();
     }

@@ -2,15 +2,15 @@
  * The nodes' own code in simulated time; docs/SIMULATOR.md says what is modelled. Start at {@link Simulation}.
  *
  * <pre>
- * What to run    SimCommand, SimOptions, Plan, Membership, Trouble, Leave
- *   from a file  Scenario, ScenarioReader, Limit
- *   from a seed  RandomPlan, RandomTroubles, RandomReturns, RandomLies, RandomHardships, Dice
- * The world      World, Cues, Foundation, SimulatedClients, DeviceConnections, CheapSigner, PlannedHealth, Operators; net/ and time/
- * One node       Machine, NodeProcess, Desk, Scribe, CheapNotary, Verdicts; store/
+ * What to run    SimCommand, SimOptions, Plan, Membership, SimFault, Leave
+ *   from a file  Scenario, ScenarioReader, FigureLimit
+ *   from a seed  RandomPlan, RandomFaults, RandomDiskLosses, RandomLies, RandomHardships, Dice
+ * The world      World, Interventions, InitialState, SimulatedClients, DeviceConnections, StandInActionSigner, PlannedHealth, Operators; net/ and time/
+ * One node       Machine, SimulatedNode, SimulatedApi, LogThread, StandInSigner, EventChecks; store/
  *   its time     Costs, Noise, SignatureThreads, LedgerThread; cpu/
- * Liars          Mole, Twins, FalseDonor
- * The checks     Referee, Stalls, Conduct, WatchedSigner, FinalAudit
- * The report     Chronicle, Comebacks, RarePath, Result, Summary, Details, Counts, Json
+ * Liars          SimulatedInsider, Twins, LyingSyncServer
+ * The checks     SafetyMonitor, QuorumMonitor, SendMonitor, WatchedSigner, FinalAudit
+ * The report     RunRecorder, Recoveries, RarePath, Result, SweepSummary, RunReport, Counts, SimJson
  * </pre>
  */
 package coop.tidewater.lab.sim;

@@ -36,7 +36,7 @@ class AttacksTest {
     @Test
     void aWithholdersEventsAreRelayedAndNotPulledOneByOne() {
         Result result = new Script(7)
-                .during(3, 9, Trouble.Lie.of(new Fault.Withhold(), List.of(0, 1)))
+                .during(3, 9, SimFault.Lie.of(new Fault.Withhold(), List.of(0, 1)))
                 .run(9);
 
         assertThat(result.violations()).isEmpty();
@@ -48,7 +48,7 @@ class AttacksTest {
     @Test
     void aForgeryThatIsSignedTwiceGivesOneBlock() {
         Result result = new Script(4)
-                .during(3, 5, new Trouble.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
+                .during(3, 5, new SimFault.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
                 .run(5);
 
         assertThat(result.violations()).isEmpty();
@@ -67,13 +67,13 @@ class AttacksTest {
 
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                Event event = message instanceof CompactEvent sketch && peer == 1 ? own.get(sketch.ref()) : null;
+                Event event = message instanceof CompactEvent compact && peer == 1 ? own.get(compact.ref()) : null;
                 links.pass(peer, event == null ? message : CompactEvent.bare(signedAgain(event)));
             }
         };
     }
 
-    /** A {@link CheapNotary} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
+    /** A {@link StandInSigner} reads only the first bytes, much as Ed25519 leaves the signer a free choice of nonce. */
     private static Event signedAgain(Event event) {
         byte[] signature = event.signature().bytes().clone();
         signature[Signature.BYTES - 1] ^= 1;
@@ -84,9 +84,9 @@ class AttacksTest {
     @Test
     void aBlockWhoseEvidenceHasLostItsSignatureIsNotTaken() {
         Result result = new Script(4)
-                .during(3, 3.5, new Trouble.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
-                .during(2.9, 4.5, new Trouble.Crash(List.of(3), false))
-                .during(4.4, 6, new Trouble.Lie(List.of(0, 1, 2), _ -> spoilsEvidence()))
+                .during(3, 3.5, new SimFault.Lie(List.of(0), AttacksTest::signsForgeriesTwice))
+                .during(2.9, 4.5, new SimFault.Crash(List.of(3), false))
+                .during(4.4, 6, new SimFault.Lie(List.of(0, 1, 2), _ -> spoilsEvidence()))
                 .run(6);
 
         assertThat(result.violations()).isEmpty();
@@ -134,20 +134,20 @@ class AttacksTest {
             }
         };
         Script script = new Script(13)
-                .during(3, 20, new Trouble.Crash(List.of(12), false))
-                .during(19, 40, new Trouble.Lie(List.of(12), _ -> seesNoSnapshots));
+                .during(3, 20, new SimFault.Crash(List.of(12), false))
+                .during(19, 40, new SimFault.Lie(List.of(12), _ -> seesNoSnapshots));
         assertComesBackAmongWithholders(script, 13);
     }
 
     @Test
     void liarsWhoSeemNearestCannotTakeTurnsToWithholdASnapshot() {
-        Script script = new Script(7).during(3, 20, new Trouble.LostDisk(List.of(6), Trouble.LostDisk.Loss.EMPTY));
+        Script script = new Script(7).during(3, 20, new SimFault.LostDisk(List.of(6), SimFault.LostDisk.Loss.EMPTY));
         assertComesBackAmongWithholders(script, 7);
     }
 
     private void assertComesBackAmongWithholders(Script script, int nodes) {
         List<Integer> liars = List.of(0, 3, 1, 4).subList(0, (nodes - 1) / 3);
-        Result result = script.during(0.1, 40, new Trouble.Lie(liars, insider -> withholder(insider, nodes - 1)))
+        Result result = script.during(0.1, 40, new SimFault.Lie(liars, insider -> withholder(insider, nodes - 1)))
                 .run(40);
 
         assertThat(result.violations()).isEmpty();
@@ -187,20 +187,20 @@ class AttacksTest {
 
     /** It has signed on its new disk since, so that is as good as an original one, with or without a restart. */
     @Test
-    void aNodeThatOnceLostItsDiskCanEndAStandstillInAnEpochThatItLeaptInto() {
+    void aNodeThatOnceLostItsDiskCanEndAStallInAnEpochThatItLeaptInto() {
         var hasPruned = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, message instanceof Message.Blocks ? new Message.Blocks(List.of()) : message);
             }
         };
-        var seconds = new ArrayList<Chronicle.Second>();
+        var seconds = new ArrayList<RunRecorder.Second>();
         Result result = new Script(5)
-                .during(3, 3.1, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.EMPTY))
-                .during(9, 30, new Trouble.Pause(List.of(3)))
-                .during(17, 17.5, new Trouble.Lie(List.of(4), AttacksTest::signsForgeriesTwice))
-                .during(29, 50, new Trouble.Crash(List.of(2), false))
-                .during(29, 38, new Trouble.Lie(List.of(0, 1, 4), _ -> hasPruned))
+                .during(3, 3.1, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.EMPTY))
+                .during(9, 30, new SimFault.Pause(List.of(3)))
+                .during(17, 17.5, new SimFault.Lie(List.of(4), AttacksTest::signsForgeriesTwice))
+                .during(29, 50, new SimFault.Crash(List.of(2), false))
+                .during(29, 38, new SimFault.Lie(List.of(0, 1, 4), _ -> hasPruned))
                 .run(50, seconds::add);
 
         assertThat(result.violations()).isEmpty();
@@ -214,10 +214,10 @@ class AttacksTest {
     void nodesThatOnceSentAWrongShareAreHeardAgainWhenTheyAreNeeded() {
         var heights = new HashMap<Long, Long>();
         Result result = new Script(4)
-                .during(3, 4, new Trouble.Lie(List.of(0), _ -> spoiler()))
-                .during(5, 6, new Trouble.Lie(List.of(1), _ -> spoiler()))
-                .during(7, 20, new Trouble.Crash(List.of(2), false))
-                .during(7, 20, new Trouble.Lie(List.of(0), insider -> new Middleman() {
+                .during(3, 4, new SimFault.Lie(List.of(0), _ -> spoiler()))
+                .during(5, 6, new SimFault.Lie(List.of(1), _ -> spoiler()))
+                .during(7, 20, new SimFault.Crash(List.of(2), false))
+                .during(7, 20, new SimFault.Lie(List.of(0), insider -> new Middleman() {
                     @Override
                     public void incoming(int peer, Message message, Channel replica) {
                         if (message instanceof Message.Share share) {

@@ -45,11 +45,11 @@ class ComingBackTest {
     void case2ANodeThatLostItsDiskNeverEndorsesAgainInARoundThatItMayHaveEndorsedIn() {
         for (int life = 1; life < LIVES; life++) {
             double end = life * LIFE_SECONDS;
-            script.during(end - 1, end + 7, new Trouble.Pause(List.of(1, 2)))
+            script.during(end - 1, end + 7, new SimFault.Pause(List.of(1, 2)))
                     .during(
                             end,
                             end + 0.01,
-                            new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE));
+                            new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE));
         }
         Result result = runWatchedBy(_ -> new Middleman() {
             @Override
@@ -81,8 +81,8 @@ class ComingBackTest {
             }
         };
         Result result = script.withLongPosts()
-                .during(3, 25, new Trouble.Crash(ONLY_RETURNER, false))
-                .during(24, 30, new Trouble.Lie(ONLY_RETURNER, _ -> seesNoSnapshots))
+                .during(3, 25, new SimFault.Crash(ONLY_RETURNER, false))
+                .during(24, 30, new SimFault.Lie(ONLY_RETURNER, _ -> seesNoSnapshots))
                 .run(30);
 
         assertThat(result.violations()).isEmpty();
@@ -97,30 +97,30 @@ class ComingBackTest {
     @Test
     void case2HoldsAtEveryMomentOfARound() {
         for (long millis = 4_000; millis < 4_200; millis += 13) {
-            loseTheDiskInAStandstill(millis);
+            loseTheDiskInAStall(millis);
         }
     }
 
-    private static void loseTheDiskInAStandstill(long lossMillis) {
+    private static void loseTheDiskInAStall(long lossMillis) {
         var before = new LongSummaryStatistics();
         var after = new LongSummaryStatistics();
         var watcher = new Middleman() {
             @Override
             public void logged(Event event) {
                 if (event.creator() == 3) {
-                    (event.timeMillis() - Foundation.FOUNDED_MILLIS <= lossMillis ? before : after)
+                    (event.timeMillis() - InitialState.FOUNDED_MILLIS <= lossMillis ? before : after)
                             .accept(event.round());
                 }
             }
         };
         double loss = lossMillis / 1000.0;
         Result result = new Script(4)
-                .during(0.1, 9, new Trouble.Lie(List.of(0), "watching", _ -> watcher))
-                .during(loss, 6, new Trouble.Partition(List.of(1), List.of(0, 2), false))
+                .during(0.1, 9, new SimFault.Lie(List.of(0), "watching", _ -> watcher))
+                .during(loss, 6, new SimFault.Partition(List.of(1), List.of(0, 2), false))
                 .during(
                         loss,
                         loss + 0.01,
-                        new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                        new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
                 .run(9);
 
         assertThat(result.violations()).isEmpty();
@@ -134,9 +134,9 @@ class ComingBackTest {
         double end = LIFE_SECONDS;
         // Deep enough that the events are still above the floor when they come back.
         script.withDepth(100)
-                .during(end - 2, end - 1.9, new Trouble.Backup(ONLY_RETURNER))
-                .during(end - 0.3, end + 0.1, new Trouble.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
-                .during(end, end + 0.2, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.OLD_COPY));
+                .during(end - 2, end - 1.9, new SimFault.Backup(ONLY_RETURNER))
+                .during(end - 0.3, end + 0.1, new SimFault.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
+                .during(end, end + 0.2, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.OLD_COPY));
         var withheld = new ArrayList<CompactEvent>();
         Result result = runWatchedBy(insider -> new Middleman() {
             @Override
@@ -162,28 +162,28 @@ class ComingBackTest {
 
     /** The one fork that no node can avoid. */
     @Test
-    void anOldDiskForksInAStandstillIfOnlyASilentPeerHoldsAnythingNewer() {
-        Result result = restoreInAStandstill(4);
+    void anOldDiskForksInAStallIfOnlyASilentPeerHoldsAnythingNewer() {
+        Result result = restoreInAStall(4);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of("forks_after_an_undeclared_old_disk")).isOne();
     }
 
     @Test
-    void aNodeThatIsToldOfANewerEventOfItsOwnSitsOutAStandstill() {
-        Result result = restoreInAStandstill(3.5);
+    void aNodeThatIsToldOfANewerEventOfItsOwnSitsOutAStall() {
+        Result result = restoreInAStall(3.5);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
     /** From second 4, node 3's events reach only node 1, which nobody hears. */
-    private static Result restoreInAStandstill(double backupSeconds) {
+    private static Result restoreInAStall(double backupSeconds) {
         return new Script(4)
-                .during(backupSeconds, backupSeconds + 0.01, new Trouble.Backup(List.of(3)))
-                .during(4, 12, new Trouble.Partition(List.of(1), List.of(0, 2, 3), true))
-                .during(4, 4.4, new Trouble.Partition(List.of(3), List.of(0, 2), true))
-                .during(4.3, 4.4, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.OLD_COPY))
+                .during(backupSeconds, backupSeconds + 0.01, new SimFault.Backup(List.of(3)))
+                .during(4, 12, new SimFault.Partition(List.of(1), List.of(0, 2, 3), true))
+                .during(4, 4.4, new SimFault.Partition(List.of(3), List.of(0, 2), true))
+                .during(4.3, 4.4, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.OLD_COPY))
                 .run(13);
     }
 
@@ -191,8 +191,8 @@ class ComingBackTest {
     @Test
     void aNodeThatLostItsDiskDoesNotSayThatItServesUntilItMaySign() {
         var seen = new ArrayList<Progress>();
-        Result result = script.during(3, 12, new Trouble.Pause(List.of(1, 2)))
-                .during(4, 4.1, new Trouble.LostDisk(ONLY_RETURNER, Trouble.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+        Result result = script.during(3, 12, new SimFault.Pause(List.of(1, 2)))
+                .during(4, 4.1, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
                 .during(11, 18, new Glance(RETURNER, seen))
                 .run(18);
 
@@ -201,8 +201,8 @@ class ComingBackTest {
         assertThat(seen).extracting(Progress::isCurrent).containsExactly(false, true);
     }
 
-    /** No trouble at all: it notes where a node stands as it begins and ends. */
-    private record Glance(int node, List<Progress> seen) implements Trouble {
+    /** No fault at all: it notes where a node stands as it begins and ends. */
+    private record Glance(int node, List<Progress> seen) implements SimFault {
         @Override
         public List<Integer> nodes() {
             return List.of();
@@ -222,7 +222,7 @@ class ComingBackTest {
     @Test
     void aSnapshotThatThePeersHaveDroppedIsReplacedByANewerOne() {
         long seed = LongStream.iterate(1, next -> next + 1)
-                .filter(any -> Foundation.upkeepOf(any).blocksPerCheckpoint() == 1)
+                .filter(any -> InitialState.retentionOf(any).blocksPerCheckpoint() == 1)
                 .findFirst()
                 .orElseThrow();
         var withholder = new Middleman() {
@@ -234,8 +234,8 @@ class ComingBackTest {
             }
         };
         Result result = new Script(4, seed)
-                .during(3, 4, new Trouble.LostDisk(List.of(3), Trouble.LostDisk.Loss.EMPTY))
-                .during(3, 25, new Trouble.Lie(List.of(0, 1, 2), "withholding", _ -> withholder))
+                .during(3, 4, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.EMPTY))
+                .during(3, 25, new SimFault.Lie(List.of(0, 1, 2), "withholding", _ -> withholder))
                 .run(26);
 
         assertThat(result.violations()).isEmpty();
@@ -243,20 +243,20 @@ class ComingBackTest {
     }
 
     private Result runWatchedBy(Function<Insider, Middleman> watcher) {
-        return script.during(0.1, LIVES * LIFE_SECONDS, new Trouble.Lie(List.of(0), "watching", watcher))
+        return script.during(0.1, LIVES * LIFE_SECONDS, new SimFault.Lie(List.of(0), "watching", watcher))
                 .run((int) (LIVES * LIFE_SECONDS));
     }
 
     private Optional<CompactEvent> note(Message message) {
-        if (message instanceof CompactEvent sketch && sketch.ref().creator() == RETURNER) {
-            heard.putIfAbsent(sketch.ref(), sketch);
-            return Optional.of(sketch);
+        if (message instanceof CompactEvent compact && compact.ref().creator() == RETURNER) {
+            heard.putIfAbsent(compact.ref(), compact);
+            return Optional.of(compact);
         }
         return Optional.empty();
     }
 
     private static double secondsOf(CompactEvent event) {
-        return (event.signed().header().timeMillis() - Foundation.FOUNDED_MILLIS) / 1000.0;
+        return (event.signed().header().timeMillis() - InitialState.FOUNDED_MILLIS) / 1000.0;
     }
 
     private LongStream roundsOfLife(int life) {

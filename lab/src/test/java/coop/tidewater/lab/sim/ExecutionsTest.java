@@ -23,9 +23,9 @@ class ExecutionsTest {
     }
 
     private static void splitInHalfAndHeal(double cutSeconds) {
-        var seconds = new ArrayList<Chronicle.Second>();
+        var seconds = new ArrayList<RunRecorder.Second>();
         Result result = new Script(6)
-                .during(cutSeconds, 24, new Trouble.Partition(List.of(0, 1, 2), List.of(3, 4, 5), false))
+                .during(cutSeconds, 24, new SimFault.Partition(List.of(0, 1, 2), List.of(3, 4, 5), false))
                 .run(26, seconds::add);
 
         assertThat(result.violations()).isEmpty();
@@ -41,7 +41,7 @@ class ExecutionsTest {
     void everyNodeLosesPowerAgainAndAgain() {
         var script = new Script(4);
         for (int outage = 1; outage <= 5; outage++) {
-            script.during(4.1 * outage, 4.1 * outage + 0.2, new Trouble.Crash(List.of(0, 1, 2, 3), true));
+            script.during(4.1 * outage, 4.1 * outage + 0.2, new SimFault.Crash(List.of(0, 1, 2, 3), true));
         }
         Result result = script.run(22);
 
@@ -62,7 +62,7 @@ class ExecutionsTest {
             }
         };
         Result result = new Script(4)
-                .during(3, 8, new Trouble.Lie(List.of(0), "withholding", _ -> withholder))
+                .during(3, 8, new SimFault.Lie(List.of(0), "withholding", _ -> withholder))
                 .run(8);
 
         assertThat(result.violations()).isEmpty();

@@ -38,7 +38,7 @@ class FailedSeedsTest {
     }
 
     @Test
-    void seed107580AFloodOfParcelsFillsAThinDownlink() {
+    void seed107580AFloodOfBatchesFillsAThinDownlink() {
         passes(107_580);
     }
 
@@ -72,7 +72,7 @@ class FailedSeedsTest {
     }
 
     @Test
-    void seed6037590InAStandstillTheOnlyKnownHolderHasDroppedTheEvents() {
+    void seed6037590InAStallTheOnlyKnownHolderHasDroppedTheEvents() {
         passes(6_037_590);
     }
 }

@@ -26,7 +26,7 @@ class ForgedCertificatesTest {
     private static final BlsSignature FORGED = BlsSignature.of(new byte[BlsSignature.BYTES]);
 
     private final Script script =
-            new Script(4).during(9.5, 10, new Trouble.LostDisk(List.of(RETURNER), Trouble.LostDisk.Loss.EMPTY));
+            new Script(4).during(9.5, 10, new SimFault.LostDisk(List.of(RETURNER), SimFault.LostDisk.Loss.EMPTY));
     private int forgeriesDelivered;
 
     /** Had it believed in the liar's roster, no true block would ever verify for it again. */
@@ -67,8 +67,8 @@ class ForgedCertificatesTest {
                     @Override
                     public void incoming(int peer, Message message, Channel replica) {
                         network.incoming(peer, message, replica);
-                        if (machine.books().hasState()) {
-                            held.addAll(machine.books().snapshots());
+                        if (machine.ledger().hasState()) {
+                            held.addAll(machine.ledger().snapshots());
                         }
                     }
                 }))
@@ -81,8 +81,8 @@ class ForgedCertificatesTest {
         assertThat(result.violations()).isEmpty();
     }
 
-    private static Trouble forging(UnaryOperator<Message> forge) {
-        return new Trouble.Lie(List.of(LIAR), "forged certificates", _ -> new Middleman() {
+    private static SimFault forging(UnaryOperator<Message> forge) {
+        return new SimFault.Lie(List.of(LIAR), "forged certificates", _ -> new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, forge.apply(message));
@@ -114,8 +114,8 @@ class ForgedCertificatesTest {
         var roster = new Roster(
                 real.next().epoch(),
                 IntStream.range(0, 4)
-                        .mapToObj(
-                                seat -> CheapNotary.newKeysFor(seat, 100 + seat).seat())
+                        .mapToObj(seat ->
+                                StandInSigner.newKeysFor(seat, 100 + seat).seat())
                         .toList());
         BlockHeader last = real.lastBlock().header();
         var header = new BlockHeader(

@@ -28,7 +28,7 @@ class ForgedForkTest {
     void theWordGivenForOneForkIsNotTakenForAnother() {
         Result result = new Script(4)
                 .withoutSuspension()
-                .during(3, 6, new Trouble.Lie(List.of(3), "a forged fork", this::forker))
+                .during(3, 6, new SimFault.Lie(List.of(3), "a forged fork", this::forker))
                 .during(3, 6, new Wiretap(VICTIM, _ -> vouchCounter()))
                 .run(6);
         assertThat(vouchesForTheSlot).isPositive();
@@ -54,8 +54,8 @@ class ForgedForkTest {
             public void outgoing(int peer, Message message, Channel links) {
                 boolean isSwapped = peer == VICTIM
                         && good != null
-                        && message instanceof CompactEvent sketch
-                        && sketch.ref().equals(good.ref());
+                        && message instanceof CompactEvent compact
+                        && compact.ref().equals(good.ref());
                 links.pass(peer, isSwapped ? CompactEvent.whole(forged) : message);
             }
         };

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** Two donors of seven lie with their slices. Those with enough accomplices to fill the room are in {@code SlicesTest}. */
+/** Two serving peers of seven lie with their slices. Those with enough accomplices to fill the room are in {@code SlicesTest}. */
 class JunkSlicesTest {
     private static final int RETURNER = 6;
     private static final Set<Integer> LIARS = Set.of(0, 1);
@@ -22,13 +22,13 @@ class JunkSlicesTest {
     private final Set<Integer> liarsHeard = new HashSet<>();
 
     @Test
-    void aNodeCatchesUpAmongDonorsWhoseAnswersAreJumbledOrNeverEnd() {
+    void aNodeCatchesUpAmongPeersWhoseAnswersAreJumbledOrNeverEnd() {
         Result result = new Script(7)
                 .withLongPosts()
-                .during(3, 25, new Trouble.Crash(List.of(RETURNER), false))
+                .during(3, 25, new SimFault.Crash(List.of(RETURNER), false))
                 .during(24, HEALED_SECOND, new UnhelpfulNetwork())
-                .during(24, HEALED_SECOND, new Trouble.Lie(List.of(0), _ -> neverEnds()))
-                .during(24, HEALED_SECOND, new Trouble.Lie(List.of(1), _ -> jumbles()))
+                .during(24, HEALED_SECOND, new SimFault.Lie(List.of(0), _ -> neverEnds()))
+                .during(24, HEALED_SECOND, new SimFault.Lie(List.of(1), _ -> jumbles()))
                 .run(HEALED_SECOND);
 
         assertThat(result.violations()).isEmpty();
@@ -70,8 +70,8 @@ class JunkSlicesTest {
         };
     }
 
-    /** It loses every offer of a snapshot, and the honest donors' answers until the returner has tried both liars. */
-    private final class UnhelpfulNetwork implements Trouble, Middleman {
+    /** It loses every offer of a snapshot, and the honest peers' answers until the returner has tried both liars. */
+    private final class UnhelpfulNetwork implements SimFault, Middleman {
         @Override
         public List<Integer> nodes() {
             return List.of(RETURNER);
@@ -85,8 +85,8 @@ class JunkSlicesTest {
         @Override
         public void end(World world) {
             Machine returner = world.machines().get(RETURNER);
-            lagBlocks = world.machines().get(2).books().certified().height()
-                    - returner.books().certified().height();
+            lagBlocks = world.machines().get(2).ledger().certified().height()
+                    - returner.ledger().certified().height();
             returner.delayBy(Middleman.NONE);
         }
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LiarsTest {
     private static final List<Integer> GANG = List.of(5, 6);
 
-    private static Result among7(Trouble lie) {
+    private static Result among7(SimFault lie) {
         return kept(new Script(7).withoutSuspension().during(4, 14, lie).run(14));
     }
 
@@ -43,14 +43,14 @@ class LiarsTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 5})
     void case3AParentThatDoesNotExistIsClaimedAtTheFloor(int depth) {
-        var ghosts = new Trouble.Lie(
+        var liar = new SimFault.Lie(
                 List.of(3),
-                "ghosts",
+                "nonexistent parents",
                 insider -> Tricks.onlyTo(0, Tricks.twist(insider, Twist.GHOST_AT_THE_FLOOR, true)));
         Result result = kept(new Script(4)
                 .withDepth(depth)
                 .withoutSuspension()
-                .during(3, 20, ghosts)
+                .during(3, 20, liar)
                 .run(20));
 
         assertThat(result.counts().of(Mark.EVENTS_PULLED)).isPositive();
@@ -60,7 +60,7 @@ class LiarsTest {
     @Test
     void case6OnlyOneNodeCanDecideAnEpochsLastBlock() {
         var script = new Script(4)
-                .during(3, 30, new Trouble.Lie(List.of(3), "private", _ -> Tricks.onlyTo(0, Middleman.NONE)));
+                .during(3, 30, new SimFault.Lie(List.of(3), "private", _ -> Tricks.onlyTo(0, Middleman.NONE)));
         for (int change = 0; change < 4; change++) {
             script.moving(4, Membership.Kind.NEW_KEYS, 1 + change % 2);
         }
@@ -71,7 +71,7 @@ class LiarsTest {
     @Test
     void case7AnEventComesWithoutItsPayload() {
         Result result = among7(
-                new Trouble.Lie(GANG, "no payload", insider -> Tricks.twist(insider, Twist.PAYLOAD_WITHHELD, false)));
+                new SimFault.Lie(GANG, "no payload", insider -> Tricks.twist(insider, Twist.PAYLOAD_WITHHELD, false)));
 
         assertThat(result.counts().of(Mark.EVENTS_REJECTED)).isPositive();
     }
@@ -79,7 +79,7 @@ class LiarsTest {
     /** Each client that the liar served gets the original receipt elsewhere, and the audit finds nothing applied twice. */
     @Test
     void case9AnEntryNodeHasAnActionOrderedAndWithholdsTheReceipt() {
-        Result result = among7(new Trouble.Lie(GANG, "no receipts", _ -> Tricks.withholdReceipts()));
+        Result result = among7(new SimFault.Lie(GANG, "no receipts", _ -> Tricks.withholdReceipts()));
 
         assertThat(result.waits().millisAt(99)).as("clients had to ask again").isGreaterThan(2_000);
     }
@@ -87,7 +87,7 @@ class LiarsTest {
     @Test
     void aForkBombIsTakenOnlyAsFarAsItsFrontCanPay() {
         int healthy = kept(new Script(7).run(14)).maxEventsHeld();
-        Result result = among7(Trouble.Lie.of(new Fault.ForkBomb(), GANG));
+        Result result = among7(SimFault.Lie.of(new Fault.ForkBomb(), GANG));
 
         assertThat(result.counts().of(Mark.EVENTS_SPONSORED)).isPositive();
         assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isPositive();
@@ -102,11 +102,11 @@ class LiarsTest {
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, message);
                 if (peer != 5
-                        && message instanceof CompactEvent sketch
-                        && insider.isOwn(sketch.ref())
-                        && sketch.ref().index() == 0) {
+                        && message instanceof CompactEvent compact
+                        && insider.isOwn(compact.ref())
+                        && compact.ref().index() == 0) {
                     links.pass(
-                            peer, CompactEvent.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                            peer, CompactEvent.whole(insider.sign(compact.ref().slot(), List.of(), 0, Payload.EMPTY)));
                 }
             }
         };
@@ -118,12 +118,12 @@ class LiarsTest {
                 }
             }
         };
-        Script forked = new Script(7).withoutSuspension().during(4, 10, new Trouble.Lie(List.of(6), "fork", forker));
+        Script forked = new Script(7).withoutSuspension().during(4, 10, new SimFault.Lie(List.of(6), "fork", forker));
 
         assertThat(kept(forked.run(10)).counts().of(Mark.FORKERS_FOUND))
                 .as("node 5 heeds a warning")
                 .isEqualTo(6);
-        forked.during(4, 10, new Trouble.Lie(List.of(5), "deaf", _ -> deaf));
+        forked.during(4, 10, new SimFault.Lie(List.of(5), "deaf", _ -> deaf));
         assertThat(kept(forked.run(10)).counts().of(Mark.ACCOMPLICES_SHUNNED)).isPositive();
     }
 
@@ -144,11 +144,11 @@ class LiarsTest {
             public void outgoing(int peer, Message message, Channel links) {
                 links.pass(peer, message);
                 if (insider.clock().nowMillis() > lastMillis.get() - 250
-                        && message instanceof CompactEvent sketch
-                        && sketch.epoch() == 0
-                        && insider.isOwn(sketch.ref())) {
+                        && message instanceof CompactEvent compact
+                        && compact.epoch() == 0
+                        && insider.isOwn(compact.ref())) {
                     links.pass(
-                            peer, CompactEvent.whole(insider.sign(sketch.ref().slot(), List.of(), 0, Payload.EMPTY)));
+                            peer, CompactEvent.whole(insider.sign(compact.ref().slot(), List.of(), 0, Payload.EMPTY)));
                 }
             }
         };
@@ -164,8 +164,8 @@ class LiarsTest {
     private static Counts whileNode0Leaves(Function<Insider, Middleman> node6) {
         return kept(new Script(7)
                         .moving(3, Membership.Kind.REMOVE, 0)
-                        .during(1, 2, new Trouble.Lie(List.of(0), "not expected back", _ -> Middleman.NONE))
-                        .during(1, 12, new Trouble.Lie(List.of(6), node6))
+                        .during(1, 2, new SimFault.Lie(List.of(0), "not expected back", _ -> Middleman.NONE))
+                        .during(1, 12, new SimFault.Lie(List.of(6), node6))
                         .run(12))
                 .counts();
     }
@@ -173,7 +173,8 @@ class LiarsTest {
     @Test
     void aFloodOfEventsIsCutToItsCreatorsBudget() {
         int healthy = kept(new Script(7).run(14)).maxEventsHeld();
-        Result result = among7(new Trouble.Lie(GANG, "orphans", insider -> new Flooder(insider, Flooder.Kind.ORPHANS)));
+        Result result =
+                among7(new SimFault.Lie(GANG, "orphans", insider -> new Flooder(insider, Flooder.Kind.ORPHANS)));
 
         assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isPositive();
         assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
@@ -182,7 +183,7 @@ class LiarsTest {
     /** Its events have their parents and are no forks, so nothing but the budget stops them. */
     @Test
     void aSoundChainThatIsMadeTooFastOutrunsItsCreatorsBudget() {
-        var haste = new Trouble.Lie(List.of(3), "haste", insider -> new Hoarder(insider, 8, 1));
+        var haste = new SimFault.Lie(List.of(3), "haste", insider -> new Hoarder(insider, 8, 1));
         Result result =
                 kept(new Script(4).withoutSuspension().during(3, 14, haste).run(14));
         assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT)).isGreaterThan(100);
@@ -192,29 +193,29 @@ class LiarsTest {
     @Test
     void chainsThatAreShownToOnePeerGoUnnamedAndHardlySlowTheRounds() {
         List<Integer> gang = List.of(1, 4, 7, 10);
-        long without = roundReached(new Trouble.Crash(gang, false));
-        long with = roundReached(new Trouble.Lie(gang, "hoarding", insider -> new Hoarder(insider, 2, 20)));
+        long without = roundReached(new SimFault.Crash(gang, false));
+        long with = roundReached(new SimFault.Lie(gang, "hoarding", insider -> new Hoarder(insider, 2, 20)));
 
         assertThat(with).isGreaterThan(without * 8 / 10);
     }
 
-    private static long roundReached(Trouble trouble) {
-        var seconds = new ArrayList<Chronicle.Second>();
-        kept(new Script(13).withoutSuspension().during(3, 14, trouble).run(14, seconds::add));
+    private static long roundReached(SimFault fault) {
+        var seconds = new ArrayList<RunRecorder.Second>();
+        kept(new Script(13).withoutSuspension().during(3, 14, fault).run(14, seconds::add));
         return seconds.get(13).round() - seconds.get(3).round();
     }
 
     @Test
     void aFloodOfStatusesGoesUnanswered() {
         Result result =
-                among7(new Trouble.Lie(GANG, "statuses", insider -> new Flooder(insider, Flooder.Kind.STATUSES)));
+                among7(new SimFault.Lie(GANG, "statuses", insider -> new Flooder(insider, Flooder.Kind.STATUSES)));
 
         assertThat(result.counts().of(Mark.MESSAGES_OVER_LIMIT)).isPositive();
     }
 
     @Test
     void slanderConvictsNobody() {
-        var slander = new Trouble.Lie(GANG, "slander", insider -> new Flooder(insider, Flooder.Kind.SLANDER));
+        var slander = new SimFault.Lie(GANG, "slander", insider -> new Flooder(insider, Flooder.Kind.SLANDER));
         Result result = kept(new Script(7).during(4, 8, slander).run(12));
 
         assertThat(result.counts().of(Mark.PARCELS_SPOILED)).isPositive();
@@ -224,7 +225,7 @@ class LiarsTest {
 
     @Test
     void falseVouchesGetNoForgeryTrusted() {
-        assertThat(among7(new Trouble.Lie(GANG, "vouches", Tricks::vouchFalsely))
+        assertThat(among7(new SimFault.Lie(GANG, "vouches", Tricks::vouchFalsely))
                         .counts()
                         .of(Mark.ITEMS_TRUSTED))
                 .isPositive();
@@ -235,14 +236,14 @@ class LiarsTest {
     void nodesThatCheckEverySignatureAreNotFooledByHalfOfTheNodesVouchingFalsely() {
         Script script = new Script(4)
                 .withoutSuspension()
-                .during(3, 6, new Trouble.Lie(List.of(2, 3), "vouches", Tricks::vouchFalsely));
+                .during(3, 6, new SimFault.Lie(List.of(2, 3), "vouches", Tricks::vouchFalsely));
         assertThat(script.run(6).violations()).extracting(Violation::promise).contains(Promise.P3);
         assertThat(script.checkingEverySignature().run(6).violations()).isEmpty();
     }
 
     @Test
     void spoiledSharesAreFoundAndLeftOut() {
-        Result result = among7(new Trouble.Lie(List.of(0, 1), "spoiled", _ -> Tricks.spoilShares()));
+        Result result = among7(new SimFault.Lie(List.of(0, 1), "spoiled", _ -> Tricks.spoilShares()));
 
         assertThat(result.counts().of(Mark.SHARES_SPOILED)).isPositive();
     }
@@ -261,7 +262,7 @@ class LiarsTest {
     void aHostileSchedulerSplitsElectionsAndOnlyDelaysThem() {
         long usual = kept(new Script(7).run(14)).counts().of(Mark.ROUNDS_DECIDED_LATE);
 
-        assertThat(among7(new Trouble.SplitVotes()).counts().of(Mark.ROUNDS_DECIDED_LATE))
+        assertThat(among7(new SimFault.SplitVotes()).counts().of(Mark.ROUNDS_DECIDED_LATE))
                 .isGreaterThan(usual);
     }
 
@@ -270,7 +271,7 @@ class LiarsTest {
     void withHalfOfTheNodesForkingTheCheckerSeesTwoOrders() {
         Result result = new Script(4)
                 .during(4, 14, new Twins(List.of(2, 3), List.of(1), true))
-                .during(4, 14, new Trouble.Partition(List.of(0), List.of(1), false))
+                .during(4, 14, new SimFault.Partition(List.of(0), List.of(1), false))
                 .run(14);
 
         assertThat(result.violations()).extracting(Violation::promise).contains(Promise.P2);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /**
  * The network gives a node blocks and no events, until its floor has just passed its own newest event. Then it shows it
  * the witnesses of the floor, and no more. An event on those would endorse in the round of the one that it can no longer
- * name, and so could endorse another fork. {@link Conduct} sees to it that none is sent.
+ * name, and so could endorse another fork. {@link SendMonitor} sees to it that none is sent.
  */
 class LostSelfParentTest {
     private static final int VICTIM = 3;
@@ -59,9 +59,10 @@ class LostSelfParentTest {
 
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                signedRound = hasShownTheFloor ? signedRound : victim.conduct().highestRound();
+                signedRound =
+                        hasShownTheFloor ? signedRound : victim.sendMonitor().highestRound();
                 long lastRound = signedRound + 1 + DEPTH;
-                if (!hasShownTheFloor && victim.books().certified().round() == lastRound) {
+                if (!hasShownTheFloor && victim.ledger().certified().round() == lastRound) {
                     hasShownTheFloor = true;
                     othersWitnesses.stream()
                             .filter(event -> event.round() == signedRound + 1)

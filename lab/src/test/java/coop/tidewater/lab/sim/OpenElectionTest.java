@@ -30,14 +30,14 @@ class OpenElectionTest {
     /** The slowdown's 35 for each doubling of the time, and a little. At the usual pace a minute has 2,400. */
     private static final int EVENTS_PER_DOUBLING = 40;
 
-    private final List<Chronicle.Second> seconds = new ArrayList<>();
+    private final List<RunRecorder.Second> seconds = new ArrayList<>();
 
     private static Script openFor(int rounds) {
         var draws = IntStream.range(3, rounds).boxed().collect(Collectors.toSet());
         return new Script(NODES)
                 .withoutSuspension()
                 .withRules(new Rules(Rules.MAX_STANDARD_DEPTH, rounds, Judges.ANY).withDraws(draws))
-                .during(3, 4, new Trouble.SplitVotes());
+                .during(3, 4, new SimFault.SplitVotes());
     }
 
     @Test
@@ -57,7 +57,7 @@ class OpenElectionTest {
 
     @Test
     void liarsThatKeepTheirPaceAreSlowedAlike() {
-        var haste = new Trouble.Lie(GANG, "haste", insider -> new Hoarder(insider, 2, 1));
+        var haste = new SimFault.Lie(GANG, "haste", insider -> new Hoarder(insider, 2, 1));
 
         assertThat(growthInTheSecondMinute(openFor(FOR_EVER).during(5, 121, haste), 4))
                 .isLessThan(3 * NODES * EVENTS_PER_DOUBLING);
@@ -66,7 +66,7 @@ class OpenElectionTest {
     @Test
     @Tag("long")
     void soAreForkBombs() {
-        var bombs = Trouble.Lie.of(new Fault.ForkBomb(), GANG);
+        var bombs = SimFault.Lie.of(new Fault.ForkBomb(), GANG);
 
         assertThat(growthInTheSecondMinute(openFor(FOR_EVER).during(5, 121, bombs), 4))
                 .isLessThan(5 * NODES * EVENTS_PER_DOUBLING);
@@ -74,8 +74,8 @@ class OpenElectionTest {
 
     private int growthInTheSecondMinute(Script script, int loadSeconds) {
         Result result = script.run(loadSeconds, seconds::add);
-        Chronicle.Second before = seconds.get(60);
-        Chronicle.Second after = seconds.get(120);
+        RunRecorder.Second before = seconds.get(60);
+        RunRecorder.Second after = seconds.get(120);
         System.out.printf("events held: %d at 60 s, %d at 120 s%n", before.eventsHeld(), after.eventsHeld());
 
         assertThat(result.violations())
@@ -92,8 +92,8 @@ class OpenElectionTest {
     @Test
     void itStillEndsThoughANodeMustFirstFetchAllOfIt() {
         Result result = openFor(110)
-                .during(5, 20, new Trouble.Crash(List.of(0), false))
-                .during(20, 80, new Trouble.Crash(GANG, false))
+                .during(5, 20, new SimFault.Crash(List.of(0), false))
+                .during(20, 80, new SimFault.Crash(GANG, false))
                 .run(4, seconds::add);
 
         assertThat(result.violations()).isEmpty();
@@ -108,7 +108,7 @@ class OpenElectionTest {
     void liarsThatTimeTheirWitnessesMeetDraws() {
         Result result = new Script(4)
                 .withRules(new Rules(Rules.MAX_STANDARD_DEPTH, 4, Judges.ANY).withFrequentDraws())
-                .during(3, 20, new Trouble.Lie(List.of(0), "timing", WitnessTimer::new))
+                .during(3, 20, new SimFault.Lie(List.of(0), "timing", WitnessTimer::new))
                 .run(20);
 
         assertThat(result.violations()).isEmpty();

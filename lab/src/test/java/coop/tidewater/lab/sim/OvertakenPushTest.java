@@ -23,7 +23,7 @@ class OvertakenPushTest {
         assertThat(result.counts().of(Mark.EVENTS_STALE)).isZero();
     }
 
-    private record Overtaking() implements Trouble {
+    private record Overtaking() implements SimFault {
         @Override
         public List<Integer> nodes() {
             return List.of(LIAR);

@@ -32,7 +32,7 @@ class PrivateWitnessTest {
     }
 
     private void goesPrivateFrom(long packedSlot, long seed) {
-        var secrecy = new Trouble() {
+        var secrecy = new SimFault() {
             @Override
             public List<Integer> nodes() {
                 return List.of(LIAR);
@@ -45,7 +45,7 @@ class PrivateWitnessTest {
 
             @Override
             public void end(World world) {
-                world.machines().getFirst().books().epochChanges(0, 1).stream()
+                world.machines().getFirst().ledger().epochChanges(0, 1).stream()
                         .findFirst()
                         .ifPresent(change ->
                                 lastRound = change.lastBlock().header().round());

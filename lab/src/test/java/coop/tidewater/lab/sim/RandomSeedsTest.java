@@ -23,8 +23,8 @@ class RandomSeedsTest {
                     .isEmpty();
             assertThat(result.waits().offered() - result.waits().receipted())
                     .as("only a node's word that the number is used ends a wait without a receipt")
-                    .isEqualTo(result.counts().of(GivingUp.TOLD_TO_ASK_ANOTHER.countName())
-                            + result.counts().of(GivingUp.TOLD_ALREADY_USED.countName()));
+                    .isEqualTo(result.counts().of(GiveUpReason.TOLD_TO_ASK_ANOTHER.countName())
+                            + result.counts().of(GiveUpReason.TOLD_ALREADY_USED.countName()));
             counts.add(result.counts());
         }
         assertThat(List.of(
@@ -48,7 +48,7 @@ class RandomSeedsTest {
                 .toList();
         assertThat(plans)
                 .anyMatch(plan -> plan.contains("LostDisk") && plan.contains("Lie["))
-                .anyMatch(plan -> plan.contains("ForGood[trouble=Lie["))
+                .anyMatch(plan -> plan.contains("ForGood[fault=Lie["))
                 .anyMatch(plan -> plan.contains("depth=8,"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));

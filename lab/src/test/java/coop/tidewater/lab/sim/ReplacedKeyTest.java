@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReplacedKeyTest {
     private static final List<Integer> REPLACED = List.of(1);
 
-    /** Node 0 starts again in a standstill, and of the two that answer it only node 3 holds its seat. */
+    /** Node 0 starts again in a stall, and of the two that answer it only node 3 holds its seat. */
     @Test
     void itsStatusIsNoAnswerToAShutGate() {
         var stillShut = new Look(machine -> {
@@ -21,8 +21,8 @@ class ReplacedKeyTest {
         });
         Result result = new Script(4)
                 .during(4, 12, new OtherKey())
-                .during(4, 12, new Trouble.Crash(List.of(2), false))
-                .during(4, 5, new Trouble.Crash(List.of(0), false))
+                .during(4, 12, new SimFault.Crash(List.of(2), false))
+                .during(4, 5, new SimFault.Crash(List.of(0), false))
                 .during(11, 11.5, stillShut)
                 .run(12);
 
@@ -35,13 +35,13 @@ class ReplacedKeyTest {
         Result result = new Script(4)
                 .withoutSuspension()
                 .during(4, 8, new OtherKey())
-                .during(4.1, 7.9, new Trouble.Lie(List.of(0, 1), "vouches", Tricks::vouchFalsely))
+                .during(4.1, 7.9, new SimFault.Lie(List.of(0, 1), "vouches", Tricks::vouchFalsely))
                 .run(8);
 
         assertThat(result.violations()).isEmpty();
     }
 
-    private record OtherKey() implements Trouble {
+    private record OtherKey() implements SimFault {
         @Override
         public List<Integer> nodes() {
             return REPLACED;
@@ -51,16 +51,16 @@ class ReplacedKeyTest {
         public void begin(World world) {
             world.machines(REPLACED)
                     .forEach(machine -> machine.restartAs(
-                            CheapNotary.newKeysFor(machine.id(), 1).seat()));
+                            StandInSigner.newKeysFor(machine.id(), 1).seat()));
         }
 
         @Override
         public void end(World world) {
-            world.machines(REPLACED).forEach(machine -> machine.restartAs(CheapNotary.seatOf(machine.id())));
+            world.machines(REPLACED).forEach(machine -> machine.restartAs(StandInSigner.seatOf(machine.id())));
         }
     }
 
-    private record Look(Consumer<Machine> atNodeZero) implements Trouble {
+    private record Look(Consumer<Machine> atNodeZero) implements SimFault {
         @Override
         public List<Integer> nodes() {
             return List.of();

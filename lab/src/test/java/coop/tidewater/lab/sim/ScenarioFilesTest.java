@@ -21,7 +21,7 @@ class ScenarioFilesTest {
         for (String name : ScenarioReader.names(ROOT)) {
             assertThat(ScenarioReader.read(ROOT, name).checks().getFirst().limits())
                     .as(name)
-                    .map(Limit::figure)
+                    .map(FigureLimit::figure)
                     .contains("p99", "events-held");
         }
     }
@@ -38,8 +38,8 @@ class ScenarioFilesTest {
 
     @Test
     void aFigureThatTheReportLacksKeepsNoLimit() {
-        for (Limit limit : List.of(new Limit("/absent", true, 1), new Limit("/absent", false, 1))) {
-            assertThat(limit.allows(limit.medianOf(List.of(Json.object())))).isFalse();
+        for (FigureLimit limit : List.of(new FigureLimit("/absent", true, 1), new FigureLimit("/absent", false, 1))) {
+            assertThat(limit.allows(limit.medianOf(List.of(SimJson.object())))).isFalse();
         }
     }
 

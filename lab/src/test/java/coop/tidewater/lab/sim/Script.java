@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
-/** Builds a small plan by hand: the real ledger, the target's sites, a light load, and only the troubles that are named. */
+/** Builds a small plan by hand: the real ledger, the target's sites, a light load, and only the faults that are named. */
 final class Script {
     private static final String WORKLOAD = """
             {"name": "script", "seed": 1, "members": 40, "spaces": 4, "coops": 4, "coop_skew": 0, "state_gb": 0,
@@ -26,7 +26,7 @@ final class Script {
 
     private final int nodes;
     private final long seed;
-    private final List<Plan.Spell> spells = new ArrayList<>();
+    private final List<Plan.FaultWindow> faultWindows = new ArrayList<>();
 
     private final List<Membership.Motion> motions = new ArrayList<>();
     private String mix = "{\"transfer\": 0.8, \"post\": 0.2}";
@@ -46,8 +46,8 @@ final class Script {
         this.nodes = nodes;
     }
 
-    Script during(double fromSeconds, double untilSeconds, Trouble trouble) {
-        spells.add(new Plan.Spell(Micros.ofSeconds(fromSeconds), Micros.ofSeconds(untilSeconds), trouble));
+    Script during(double fromSeconds, double untilSeconds, SimFault fault) {
+        faultWindows.add(new Plan.FaultWindow(Micros.ofSeconds(fromSeconds), Micros.ofSeconds(untilSeconds), fault));
         return this;
     }
 
@@ -97,7 +97,7 @@ final class Script {
         return run(seconds, _ -> {});
     }
 
-    Result run(int seconds, Consumer<Chronicle.Second> onlooker) {
+    Result run(int seconds, Consumer<RunRecorder.Second> observer) {
         var population =
                 new Population(Workload.parse(WORKLOAD.formatted(mix, postBytes, seconds, actionsPerSecond)), nodes);
         var plan = new Plan(
@@ -109,10 +109,10 @@ final class Script {
                 Costs.TARGET.with(Noise.NONE),
                 hasRealLedgers,
                 0,
-                spells,
+                faultWindows,
                 0,
                 0,
                 new Membership(nodes, discipline, motions));
-        return Simulation.run(plan, 1, onlooker);
+        return Simulation.run(plan, 1, observer);
     }
 }

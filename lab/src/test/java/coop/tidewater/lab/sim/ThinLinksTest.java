@@ -12,15 +12,15 @@ import org.junit.jupiter.api.Test;
 class ThinLinksTest {
     private static final int SECONDS = 30;
 
-    /** What was served before the clog showed has left by then. */
+    /** What was served before the congestion showed has left by then. */
     private static final int SETTLED_SECOND = 15;
 
     @Test
     void aFloodOfPullsDoesNotStopTheRounds() {
         var rounds = new ArrayList<Long>();
         Result result = new Script(10)
-                .during(1, SECONDS, new Trouble.PoorNetwork(Conditions.TARGET.withUplink(20)))
-                .during(3, SECONDS, new Trouble.Lie(List.of(7, 8, 9), liar -> new Flooder(liar, Flooder.Kind.PULLS)))
+                .during(1, SECONDS, new SimFault.PoorNetwork(Conditions.TARGET.withUplink(20)))
+                .during(3, SECONDS, new SimFault.Lie(List.of(7, 8, 9), liar -> new Flooder(liar, Flooder.Kind.PULLS)))
                 .run(SECONDS, second -> rounds.add(second.round()));
 
         assertThat(result.violations()).isEmpty();

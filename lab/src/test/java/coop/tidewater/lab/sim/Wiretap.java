@@ -4,8 +4,8 @@ import coop.tidewater.lab.liar.Middleman;
 import java.util.List;
 import java.util.function.Function;
 
-/** Shows a test what one honest node receives, sends and logs. It troubles nobody. */
-record Wiretap(int node, Function<Machine, Middleman> listener) implements Trouble {
+/** Shows a test what one honest node receives, sends and logs. It faults nobody. */
+record Wiretap(int node, Function<Machine, Middleman> listener) implements SimFault {
     @Override
     public List<Integer> nodes() {
         return List.of();

@@ -23,7 +23,7 @@ class WithheldSharesTest {
             }
         };
         Result result = new Script(13)
-                .during(3, 15, new Trouble.Lie(List.of(0, 1, 2, 3), "withholding shares", _ -> withholder))
+                .during(3, 15, new SimFault.Lie(List.of(0, 1, 2, 3), "withholding shares", _ -> withholder))
                 .run(15);
 
         assertThat(result.violations()).isEmpty();

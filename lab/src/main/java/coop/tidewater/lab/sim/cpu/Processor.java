@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.cpu;
 
-import coop.tidewater.lab.sim.time.Agenda;
-import coop.tidewater.lab.sim.time.Task;
+import coop.tidewater.lab.sim.time.Actor;
+import coop.tidewater.lab.sim.time.ScheduledTask;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,7 +21,7 @@ public final class Processor {
      */
     public record Pauses(LongSupplier workMicros, LongSupplier lengthMicros) {}
 
-    private final Agenda agenda;
+    private final Actor actor;
     private final double slowness;
     private final Pauses pauses;
     private boolean isAlive = true;
@@ -35,20 +35,20 @@ public final class Processor {
     private long pausedMicros;
 
     /** @param slowness multiplies the time that any work takes */
-    public Processor(Agenda agenda, double slowness, Pauses pauses) {
-        this.agenda = agenda;
+    public Processor(Actor actor, double slowness, Pauses pauses) {
+        this.actor = actor;
         this.slowness = slowness;
         this.pauses = pauses;
         workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
     }
 
     public long nowMicros() {
-        return agenda.nowMicros();
+        return actor.nowMicros();
     }
 
     /** A timer, which takes no core. */
     public void later(long delayMicros, Runnable work) {
-        agenda.at(nowMicros() + delayMicros, () -> {
+        actor.at(nowMicros() + delayMicros, () -> {
             if (isAlive) {
                 work.run();
             }
@@ -63,7 +63,7 @@ public final class Processor {
                 : Math.min(1, (double) CORES / foregroundThreads);
         account(workMicros);
         long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);
-        agenda.at(endMicros, new Work(isBackground, then));
+        actor.at(endMicros, new Work(isBackground, then));
     }
 
     private void count(boolean isBackground, int threads) {
@@ -95,7 +95,7 @@ public final class Processor {
         isAlive = false;
     }
 
-    private final class Work extends Task {
+    private final class Work extends ScheduledTask {
         private final boolean isBackground;
         private final Runnable then;
         private long knownPausedMicros = pausedMicros;
@@ -110,7 +110,7 @@ public final class Processor {
             if (pausedMicros > knownPausedMicros) {
                 long delayMicros = pausedMicros - knownPausedMicros;
                 knownPausedMicros = pausedMicros;
-                agenda.at(nowMicros() + delayMicros, this);
+                actor.at(nowMicros() + delayMicros, this);
             } else if (isAlive) {
                 count(isBackground, -1);
                 then.run();

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim.net;
 
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -29,8 +29,8 @@ public final class Network {
     }
 
     /** The port of the next node. */
-    public Port plug(Agenda agenda, RandomGenerator random) {
-        ports.add(new Port(this, ports.size(), agenda, random));
+    public Port plug(Actor actor, RandomGenerator random) {
+        ports.add(new Port(this, ports.size(), actor, random));
         return ports.getLast();
     }
 
@@ -81,9 +81,9 @@ public final class Network {
         return topology;
     }
 
-    Letter seal(Message message, Encoder scratch) {
+    SizedMessage seal(Message message, Encoder scratch) {
         message.encode(scratch.clear());
         Message received = decodes ? Decoder.whole(scratch.toBytes(), in -> Message.decode(in, id)) : message;
-        return new Letter(message, received, scratch.size());
+        return new SizedMessage(message, received, scratch.size());
     }
 }

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim.net;
 
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.wire.Message;
 import java.util.Arrays;
@@ -25,30 +25,30 @@ public final class Port {
 
     final Network network;
     final int node;
-    final Agenda agenda;
+    final Actor actor;
     final RandomGenerator random;
     private final QueueLimits queueLimits = new QueueLimits();
-    private final Lane uplink;
-    private final Lane downlink;
+    private final Bottleneck uplink;
+    private final Bottleneck downlink;
     private final SharedSockets sharedSockets;
-    private final @Nullable Link[] links;
+    private final @Nullable LinkEnd[] links;
     private final Encoder scratch = new Encoder();
     private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
     private Conditions conditions;
     private long bytesToClients;
     private @Nullable Listener listener;
-    private @Nullable Letter lastLetter;
+    private @Nullable SizedMessage lastSized;
 
-    Port(Network network, int node, Agenda agenda, RandomGenerator random) {
+    Port(Network network, int node, Actor actor, RandomGenerator random) {
         this.network = network;
         this.node = node;
-        this.agenda = agenda;
+        this.actor = actor;
         this.random = random;
-        this.links = new Link[network.size()];
+        this.links = new LinkEnd[network.size()];
         this.conditions = network.topology().access();
-        this.uplink = new Lane(agenda, () -> conditions.megabitsUp());
-        this.downlink = new Lane(agenda, () -> conditions.megabitsDown());
-        this.sharedSockets = new SharedSockets(agenda, uplink);
+        this.uplink = new Bottleneck(actor, () -> conditions.megabitsUp());
+        this.downlink = new Bottleneck(actor, () -> conditions.megabitsDown());
+        this.sharedSockets = new SharedSockets(actor, uplink);
     }
 
     public void open(Listener process) {
@@ -66,23 +66,23 @@ public final class Port {
 
     @SuppressWarnings("ReferenceEquality") // A broadcast sends the very same message to each peer.
     public void send(int peer, Message message) {
-        Link link = links[peer];
+        LinkEnd link = links[peer];
         if (link != null && link.isUp()) {
-            if (lastLetter == null || lastLetter.sent() != message) {
-                lastLetter = network.seal(message, scratch);
+            if (lastSized == null || lastSized.sent() != message) {
+                lastSized = network.seal(message, scratch);
             }
-            link.send(lastLetter);
+            link.send(lastSized);
         }
     }
 
     /** Closes silent links, resumes those that were cut, and dials what is missing. To be called several times a second. */
     public void tend() {
         for (int peer = 0; peer < links.length; peer++) {
-            Link link = links[peer];
+            LinkEnd link = links[peer];
             if (link != null) {
                 link.tend();
             } else if (peer < node && hears(peer) && !network.isCut(node, peer)) {
-                links[peer] = Link.dial(this, network.port(peer));
+                links[peer] = LinkEnd.dial(this, network.port(peer));
             }
         }
     }
@@ -92,12 +92,12 @@ public final class Port {
     }
 
     boolean isAwake() {
-        return listener != null && !agenda.isFrozen();
+        return listener != null && !actor.isFrozen();
     }
 
     /** False if nobody is listening. A new link replaces an old one. */
-    boolean accept(Link link) {
-        Link old = links[link.peer()];
+    boolean accept(LinkEnd link) {
+        LinkEnd old = links[link.peer()];
         if (old != null) {
             old.close();
         }
@@ -107,40 +107,40 @@ public final class Port {
         return listener != null;
     }
 
-    boolean holds(Link link) {
+    boolean holds(LinkEnd link) {
         return links[link.peer()] == link;
     }
 
-    void connected(Link link) {
+    void connected(LinkEnd link) {
         Objects.requireNonNull(listener).connected(link.peer());
     }
 
-    void drop(Link link) {
+    void drop(LinkEnd link) {
         links[link.peer()] = null;
         if (link.isUp()) {
             Objects.requireNonNull(listener).disconnected(link.peer());
         }
     }
 
-    void upload(Letter letter, LongConsumer leavesAt) {
-        downlink.cross(Tcp.acknowledgementBytes(letter), _ -> {});
-        uplink.cross(Tcp.wireBytes(letter), leavesAt);
+    void upload(SizedMessage sized, LongConsumer leavesAt) {
+        downlink.cross(Tcp.acknowledgementBytes(sized), _ -> {});
+        uplink.cross(Tcp.wireBytes(sized), leavesAt);
     }
 
-    /** The letter has reached this port. */
-    void download(Letter letter, LongConsumer comesInAt) {
-        messageBytesIn.computeIfAbsent(letter.sent().getClass(), _ -> new long[1])[0] += letter.sizeBytes();
-        uplink.cross(Tcp.acknowledgementBytes(letter), _ -> {});
-        downlink.cross(Tcp.wireBytes(letter), comesInAt);
+    /** The message has reached this port. */
+    void download(SizedMessage sized, LongConsumer comesInAt) {
+        messageBytesIn.computeIfAbsent(sized.sent().getClass(), _ -> new long[1])[0] += sized.sizeBytes();
+        uplink.cross(Tcp.acknowledgementBytes(sized), _ -> {});
+        downlink.cross(Tcp.wireBytes(sized), comesInAt);
     }
 
-    void deliver(Link link, Letter letter) {
-        Objects.requireNonNull(listener).received(link.peer(), letter.received());
+    void deliver(LinkEnd link, SizedMessage sized) {
+        Objects.requireNonNull(listener).received(link.peer(), sized.received());
     }
 
     /** A client's request has reached this port. */
     public void fromClient(int sizeBytes, Runnable received) {
-        downlink.cross(Tcp.wireBytes(sizeBytes), inMicros -> agenda.at(inMicros, received));
+        downlink.cross(Tcp.wireBytes(sizeBytes), inMicros -> actor.at(inMicros, received));
     }
 
     /** An answer shares the uplink with what peers are sent. {@code arrivesAt} is told once that time is settled. */
@@ -176,11 +176,11 @@ public final class Port {
         return queueLimits;
     }
 
-    public Lane uplink() {
+    public Bottleneck uplink() {
         return uplink;
     }
 
-    public Lane downlink() {
+    public Bottleneck downlink() {
         return downlink;
     }
 

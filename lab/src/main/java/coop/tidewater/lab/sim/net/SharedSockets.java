@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim.net;
 
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -18,15 +18,15 @@ final class SharedSockets {
 
     private record Booked(int wireBytes, long leftMicros) {}
 
-    private final Agenda agenda;
-    private final Lane uplink;
+    private final Actor actor;
+    private final Bottleneck uplink;
     private final ArrayDeque<Answer> unwritten = new ArrayDeque<>();
     private final ArrayDeque<Booked> booked = new ArrayDeque<>();
     private int bufferedBytes;
     private boolean willLook;
 
-    SharedSockets(Agenda agenda, Lane uplink) {
-        this.agenda = agenda;
+    SharedSockets(Actor actor, Bottleneck uplink) {
+        this.actor = actor;
         this.uplink = uplink;
     }
 
@@ -36,7 +36,7 @@ final class SharedSockets {
     }
 
     private void write() {
-        while (!booked.isEmpty() && booked.peek().leftMicros() <= agenda.nowMicros()) {
+        while (!booked.isEmpty() && booked.peek().leftMicros() <= actor.nowMicros()) {
             bufferedBytes -= booked.remove().wireBytes();
         }
         while (!unwritten.isEmpty() && bufferedBytes < BUFFERED_BYTES) {
@@ -49,7 +49,7 @@ final class SharedSockets {
         }
         if (!unwritten.isEmpty() && !willLook) {
             willLook = true;
-            agenda.at(agenda.nowMicros() + LOOK_MICROS, () -> {
+            actor.at(actor.nowMicros() + LOOK_MICROS, () -> {
                 willLook = false;
                 write();
             });

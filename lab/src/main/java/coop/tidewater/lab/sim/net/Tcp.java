@@ -32,9 +32,9 @@ final class Tcp {
     }
 
     /** A node writes its vouch together with its event, so it adds only its part of that write's segments. */
-    static int wireBytes(Letter letter) {
-        int bytes = letter.sizeBytes();
-        return letter.sent() instanceof Vouch
+    static int wireBytes(SizedMessage sized) {
+        int bytes = sized.sizeBytes();
+        return sized.sent() instanceof Vouch
                 ? LENGTH_BYTES + bytes + Math.ceilDiv(bytes * HEADER_BYTES, SEGMENT_BYTES)
                 : wireBytes(bytes);
     }
@@ -44,10 +44,10 @@ final class Tcp {
     }
 
     /** What flows the other way: an acknowledgement for every second segment, and for the last. */
-    static int acknowledgementBytes(Letter letter) {
-        return letter.sent() instanceof Vouch
-                ? Math.ceilDiv(letter.sizeBytes() * HEADER_BYTES, 2 * SEGMENT_BYTES)
-                : Math.ceilDiv(segments(letter.sizeBytes()), 2) * HEADER_BYTES;
+    static int acknowledgementBytes(SizedMessage sized) {
+        return sized.sent() instanceof Vouch
+                ? Math.ceilDiv(sized.sizeBytes() * HEADER_BYTES, 2 * SEGMENT_BYTES)
+                : Math.ceilDiv(segments(sized.sizeBytes()), 2) * HEADER_BYTES;
     }
 
     /**

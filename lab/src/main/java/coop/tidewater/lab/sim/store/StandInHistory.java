@@ -42,18 +42,19 @@ public final class StandInHistory {
     private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster) {}
 
     private final Genesis genesis;
-    private final StandInCourt court;
+    private final StandInGovernance governance;
     private final BiFunction<Event, Roster, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
-    public StandInHistory(Genesis genesis, StandInCourt court, BiFunction<Event, Roster, CheckedEvent> check) {
+    public StandInHistory(
+            Genesis genesis, StandInGovernance governance, BiFunction<Event, Roster, CheckedEvent> check) {
         this.genesis = genesis;
         this.check = check;
-        this.court = court;
+        this.governance = governance;
     }
 
-    public Books newBooks() {
+    public NodeLedger newLedger() {
         return new Copy();
     }
 
@@ -85,7 +86,7 @@ public final class StandInHistory {
         }
         byte[] body = new BlockBody(List.of(), entries).bytes();
         long timeMillis = Math.max(previous.timeMillis(), round.timeMillis());
-        Roster next = court.hear(evidence, roster, timeMillis);
+        Roster next = governance.hear(evidence, roster, timeMillis);
         var header = new BlockHeader(
                 previous.height() + 1,
                 roster.epoch(),
@@ -113,7 +114,7 @@ public final class StandInHistory {
     }
 
     /** One node's progress through the history. What it has seen certified is on its disk at once. */
-    private final class Copy implements Books {
+    private final class Copy implements NodeLedger {
         private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
         private final StandInSnapshots snapshots = new StandInSnapshots();
         private BlockHeader applied = genesis.header();
@@ -242,7 +243,7 @@ public final class StandInHistory {
         }
 
         @Override
-        public Books copy() {
+        public NodeLedger copy() {
             var copy = new Copy();
             copy.certified.putAll(certified);
             copy.snapshots.copyShelfOf(snapshots);
@@ -265,18 +266,18 @@ public final class StandInHistory {
 
         /** Another thread may be placing the action just now, but then beyond what this node has seen certified. */
         @Override
-        public Fate fate(Action action) {
+        public ActionStatus status(Action action) {
             Placement placement = placements.get(SignerNumber.of(action));
             if (placement == null || placement.position() > certified().position()) {
-                return new Fate.Open();
+                return new ActionStatus.Open();
             }
             return placement.action().equals(action.id())
-                    ? new Fate.Receipted(
+                    ? new ActionStatus.Receipted(
                             placement.position(),
                             Outcome.DONE,
                             Objects.requireNonNull(pages.get(placement.height()))
                                     .header())
-                    : new Fate.Closed(0, false);
+                    : new ActionStatus.Closed(0, false);
         }
 
         @Override

@@ -9,12 +9,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs all agendas forward, one window at a time. A window is no longer than the shortest delay between two actors, so
+ * Runs all actors forward, one window at a time. A window is no longer than the shortest delay between two actors, so
  * within one they cannot affect each other, and any number of threads gives the same run.
  */
 public final class Scheduler implements AutoCloseable {
     private final long windowMicros;
-    private final List<Agenda> agendas = new ArrayList<>();
+    private final List<Actor> actors = new ArrayList<>();
     private final int threads;
     private final ExecutorService helpers = Executors.newCachedThreadPool();
     private long nowMicros;
@@ -24,9 +24,9 @@ public final class Scheduler implements AutoCloseable {
         this.threads = threads;
     }
 
-    public Agenda newAgenda() {
-        agendas.add(new Agenda(agendas.size(), windowMicros));
-        return agendas.getLast();
+    public Actor newActor() {
+        actors.add(new Actor(actors.size(), windowMicros));
+        return actors.getLast();
     }
 
     public long nowMicros() {
@@ -38,7 +38,7 @@ public final class Scheduler implements AutoCloseable {
         while (nowMicros < endMicros) {
             nowMicros = Math.min(endMicros, nowMicros + windowMicros);
             if (threads == 1) {
-                agendas.forEach(agenda -> agenda.runUntil(nowMicros));
+                actors.forEach(actor -> actor.runUntil(nowMicros));
             } else {
                 shareWindow();
             }
@@ -48,8 +48,8 @@ public final class Scheduler implements AutoCloseable {
     private void shareWindow() {
         var taken = new AtomicInteger();
         Runnable share = () -> {
-            for (int next = taken.getAndIncrement(); next < agendas.size(); next = taken.getAndIncrement()) {
-                agendas.get(next).runUntil(nowMicros);
+            for (int next = taken.getAndIncrement(); next < actors.size(); next = taken.getAndIncrement()) {
+                actors.get(next).runUntil(nowMicros);
             }
         };
         var shares = new CompletableFuture<?>[threads];

@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +15,11 @@ class ProcessorTest {
     @AutoClose
     private final Scheduler scheduler = new Scheduler(1_000, 1);
 
-    private final Agenda agenda = scheduler.newAgenda();
+    private final Actor actor = scheduler.newActor();
     private final List<String> ended = new ArrayList<>();
 
     private Runnable note(String name) {
-        return () -> ended.add(name + "@" + agenda.nowMicros());
+        return () -> ended.add(name + "@" + actor.nowMicros());
     }
 
     private List<String> play() {
@@ -29,7 +29,7 @@ class ProcessorTest {
 
     @Test
     void aSlowMachineTakesLongerAndOneThreadTakesJobsByRank() {
-        var thread = new ThreadPool(new Processor(agenda, 2, NO_PAUSES), 1, false);
+        var thread = new ThreadPool(new Processor(actor, 2, NO_PAUSES), 1, false);
         thread.run(5, 100, note("first"));
         thread.run(5, 100, note("last"));
         thread.run(1, 100, note("urgent"));
@@ -39,7 +39,7 @@ class ProcessorTest {
 
     @Test
     void backgroundThreadsGetTheCoresThatAreLeft() {
-        var processor = new Processor(agenda, 1, NO_PAUSES);
+        var processor = new Processor(actor, 1, NO_PAUSES);
         for (int thread = 1; thread < Processor.CORES; thread++) {
             processor.spend(1_000, false, () -> {});
         }
@@ -53,7 +53,7 @@ class ProcessorTest {
 
     @Test
     void aPauseHoldsUpWorkThatIsUnderWayAndWorkThatFollows() {
-        var processor = new Processor(agenda, 1, new Processor.Pauses(() -> 1_000, () -> 5_000));
+        var processor = new Processor(actor, 1, new Processor.Pauses(() -> 1_000, () -> 5_000));
         processor.spend(900, false, note("before"));
         processor.later(200, () -> processor.spend(100, false, note("cause")));
 
@@ -62,7 +62,7 @@ class ProcessorTest {
 
     @Test
     void aLoopEndsItsTurnOnlyWhenItsInputsArePaidFor() {
-        var processor = new Processor(agenda, 1, NO_PAUSES);
+        var processor = new Processor(actor, 1, NO_PAUSES);
         var loop = new EventLoop(processor, 1_000, 2, note("turn"));
         for (int input = 0; input < 3; input++) {
             loop.post(() -> loop.charge(100));
@@ -74,7 +74,7 @@ class ProcessorTest {
 
     @Test
     void nothingEndsAfterAKill() {
-        var processor = new Processor(agenda, 1, NO_PAUSES);
+        var processor = new Processor(actor, 1, NO_PAUSES);
         processor.spend(100, false, note("work"));
         processor.later(100, note("timer"));
         processor.kill();

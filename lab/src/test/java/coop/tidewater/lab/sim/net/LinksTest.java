@@ -2,7 +2,7 @@ package coop.tidewater.lab.sim.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.lab.sim.time.Agenda;
+import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.protocol.crypto.Hash;
@@ -32,8 +32,8 @@ class LinksTest {
                 new Topology((_, _) -> ONE_WAY_MICROS, ONE_WAY_MICROS, access, Micros.ofSeconds(6)),
                 true);
         for (int node = 0; node < 2; node++) {
-            Agenda agenda = scheduler.newAgenda();
-            ports.add(network.plug(agenda, new SplittableRandom(node)));
+            Actor actor = scheduler.newActor();
+            ports.add(network.plug(actor, new SplittableRandom(node)));
             ports.getLast().open(new Port.Listener() {
                 @Override
                 public void connected(int peer) {}
@@ -46,7 +46,7 @@ class LinksTest {
                 @Override
                 public void received(int peer, Message message) {
                     numbers.add(((Message.ForwardBatch) message).number());
-                    arrivalMicros.add(agenda.nowMicros());
+                    arrivalMicros.add(actor.nowMicros());
                 }
             });
         }

@@ -1,0 +1,71 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.store.NodeLog;
+import coop.tidewater.protocol.event.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/** The thread that writes a node's event log. One sync runs at a time, and the next serves all who asked meanwhile. */
+final class LogThread {
+    private final Machine machine;
+    private final Costs costs;
+    private final Processor processor;
+    private final LongConsumer synced;
+
+    private List<NodeLog.Entry> queued = new ArrayList<>();
+    private List<NodeLog.Entry> writing = List.of();
+    private long wantedMark;
+    private boolean isSyncing;
+
+    LogThread(Machine machine, Costs costs, Processor processor, LongConsumer synced) {
+        this.machine = machine;
+        this.costs = costs;
+        this.processor = processor;
+        this.synced = synced;
+    }
+
+    List<Event> open() {
+        List<Event> events = machine.log().open();
+        machine.opened(events);
+        return events;
+    }
+
+    void append(Event event, boolean isOwn) {
+        machine.sendMonitor().logged(event, isOwn);
+        queued.add(new NodeLog.Entry(event, isOwn));
+    }
+
+    void sync(long mark) {
+        wantedMark = mark;
+        if (!isSyncing) {
+            beginSync();
+        }
+    }
+
+    private void beginSync() {
+        long mark = wantedMark;
+        isSyncing = true;
+        writing = queued;
+        queued = new ArrayList<>();
+        processor.spend(
+                writing.size() * Costs.LOG_APPEND,
+                false,
+                () -> processor.later(costs.syncMicros(machine.random()), () -> {
+                    machine.log().write(writing);
+                    machine.sendMonitor().synced(writing.size());
+                    writing = List.of();
+                    isSyncing = false;
+                    if (wantedMark > mark) {
+                        beginSync();
+                    }
+                    synced.accept(mark);
+                }));
+    }
+
+    void interrupt() {
+        machine.log().interrupt(Stream.concat(writing.stream(), queued.stream()).toList());
+    }
+}

@@ -1,0 +1,90 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Checks the promises that span nodes, as the run goes. Any thread may tell it what it saw. */
+final class SafetyMonitor {
+    private final Findings findings = new Findings();
+    private final Map<Long, BlockHeader> agreed = new ConcurrentHashMap<>();
+
+    /** No one node need hold them all. */
+    private final Map<Long, Block> certified = new ConcurrentHashMap<>();
+
+    private final QuorumMonitor quorums;
+
+    SafetyMonitor(int nodes) {
+        quorums = new QuorumMonitor(nodes);
+    }
+
+    QuorumMonitor quorums() {
+        return quorums;
+    }
+
+    void broken(Promise promise, String how) {
+        findings.add(promise, how);
+    }
+
+    Findings findings() {
+        return findings;
+    }
+
+    List<Violation> violations() {
+        return findings.violations();
+    }
+
+    /** A header covers the order, the outcomes and the state, so equal headers mean that nodes agree on all of them. */
+    void applied(int node, BlockHeader header) {
+        BlockHeader earlier = agreed.putIfAbsent(header.height(), header);
+        if (earlier != null && !earlier.equals(header)) {
+            broken(Promise.P2, "node " + node + " made " + header + " where another made " + earlier);
+        }
+    }
+
+    void certified(long height, NodeLedger ledger) {
+        certified.computeIfAbsent(height, _ -> ledger.blocks(height, 1, 1).getFirst());
+    }
+
+    Block block(long height) {
+        return Objects.requireNonNull(certified.get(height));
+    }
+
+    /** A read must be of the agreed order, and show its reader's last saved action if it is as new as that. */
+    void proved(Answer answer, Optional<SimulatedClients.Saved> lastSaved) {
+        BlockHeader block = answer.anchor().header();
+        if (block.height() > 0 && !block.equals(agreed.get(block.height()))) {
+            broken(Promise.P4, "a read hangs from " + block + ", which is not in the order");
+        }
+        lastSaved.filter(saved -> answer.position() >= saved.position()).ifPresent(saved -> {
+            boolean showsAction = answer.open(new Query.OfAccount(saved.action().signer()))
+                    .filter(account -> !account.used().showsFree(saved.action().number()))
+                    .isPresent();
+            if (!showsAction) {
+                broken(
+                        Promise.P4,
+                        "a read at " + answer.position() + " lacks what was receipted at " + saved.position());
+            }
+        });
+    }
+
+    void signed(int node, Roster roster, long round) {
+        if (!quorums.allows(roster, round)) {
+            broken(
+                    Promise.P5,
+                    "node %d reached round %d of epoch %d without a supermajority"
+                            .formatted(node, round, roster.epoch()));
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.lab.sim.store.ActionStatus;
+import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.lab.sim.time.Actor;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.lab.sim.time.ScheduledTask;
+import coop.tidewater.lab.workload.Population;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.host.AdmissionPolicy;
+import coop.tidewater.replica.host.IncomingAction;
+import coop.tidewater.replica.host.StageTimer;
+import coop.tidewater.replica.host.Submission;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Where a node's clients wait. It does for the replica what the HTTP API does, with the same bytes and processor time. */
+final class SimulatedApi {
+    /**
+     * Whoever asks. Answers run on its actor, and it is at the site of its home node.
+     *
+     * @param isDevice if so it speaks HTTPS on a connection of its own, and otherwise shares a stream
+     * @param disconnected runs in place of an answer if the node's process is gone
+     */
+    record Client(Actor actor, int homeNode, boolean isDevice, Runnable disconnected) {}
+
+    private record Waiter(Client client, Action action, Optional<Runnable> onTaken, Consumer<ActionStatus> answer) {}
+
+    /** @param proof empty if the ledger is a stand-in */
+    record Read(BlockHeader block, Optional<Answer> proof) {}
+
+    private record Reader(
+            Client client, long account, long minPosition, long untilMicros, Consumer<Optional<Read>> answer) {}
+
+    /** Each without the certified header, which a shared connection carries once for each block. */
+    private static final int RECEIPT_BYTES = 500;
+
+    private static final int READ_ANSWER_BYTES = 1_080;
+    private static final int REFUSAL_BYTES = 100;
+    private static final int READ_BYTES = 20;
+    private static final int ACKNOWLEDGEMENT_BYTES = 5;
+
+    /** A browser's headers, and the node's together with the certified header that each answer to a device needs. */
+    private static final int DEVICE_REQUEST_BYTES = 350;
+
+    private static final int DEVICE_ANSWER_BYTES = 300;
+
+    /** With TCP's own packets. The full handshake has a chain of 2 KB. */
+    private static final int HELLO_BYTES = 700;
+
+    private static final int FULL_HANDSHAKE_BYTES = 2_700;
+    private static final int RESUMED_HANDSHAKE_BYTES = 500;
+
+    private static final long MAX_READ_WAIT_MICROS = Micros.ofSeconds(2);
+
+    /** The API's threads know of the replica only what it has published, and it does so this often. */
+    private static final long LOOK_MICROS = Micros.ofMillis(20);
+
+    private final World world;
+    private final Machine machine;
+    private final ThreadPool apiThread;
+    private final ThreadPool intakeThreads;
+    private final ThreadPool handshakeThreads;
+    private final EventLoop replicaThread;
+    private final Replica replica;
+    private final StageTimer stages;
+    private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
+    private final List<Reader> heldReads = new ArrayList<>();
+    private AdmissionPolicy admission = AdmissionPolicy.OPEN;
+    private boolean isServing;
+    private long lookMicros;
+
+    SimulatedApi(
+            World world,
+            Machine machine,
+            Processor processor,
+            EventLoop replicaThread,
+            Replica replica,
+            StageTimer stages) {
+        this.world = world;
+        this.machine = machine;
+        this.apiThread = new ThreadPool(processor, 1, false);
+        this.intakeThreads = new ThreadPool(processor, Processor.CORES / 2, false);
+        this.handshakeThreads = new ThreadPool(processor, Processor.CORES / 2, true);
+        this.replicaThread = replicaThread;
+        this.replica = replica;
+        this.stages = stages;
+    }
+
+    /** A refusal comes back as {@link ActionStatus.Open}. */
+    void submit(
+            Client client, Action action, boolean isRepeat, Optional<Runnable> onTaken, Consumer<ActionStatus> answer) {
+        var waiter = new Waiter(client, action, onTaken, answer);
+        receive(client, action.bytes().length, () -> {
+            if (machine.middleman().ignoresClients()) {
+                acknowledge(waiter);
+                return;
+            }
+            if (answers(waiter) || joins(waiter)) {
+                return;
+            }
+            IncomingAction incoming = incoming(action, isRepeat);
+            if (admission.judge(incoming) == Submission.TAKEN) {
+                intakeThreads.run(0, Costs.ACTION_SIGNATURE, () -> replicaThread.post(() -> offer(waiter, incoming)));
+            } else {
+                refuse(waiter);
+            }
+        });
+    }
+
+    /** Operators, who are not of the population, count with the first co-op. */
+    private IncomingAction incoming(Action action, boolean isRepeat) {
+        Population population = world.plan().population();
+        int coop = action.signer() < population.people() ? population.coopOf((int) action.signer()) : 0;
+        return new IncomingAction(
+                action.toItem(),
+                action.operation().payments(),
+                action.signer(),
+                coop,
+                population.sizeOf(coop),
+                isRepeat);
+    }
+
+    private boolean joins(Waiter waiter) {
+        List<Waiter> earlier = waiting.get(waiter.action.id());
+        if (earlier != null) {
+            earlier.add(waiter);
+            acknowledge(waiter);
+        }
+        return earlier != null;
+    }
+
+    /** Even a node that will never answer says this, since it keeps the client from turning to another. */
+    private void acknowledge(Waiter waiter) {
+        waiter.onTaken.ifPresent(arrival -> send(waiter.client, ACKNOWLEDGEMENT_BYTES, arrival));
+    }
+
+    private void offer(Waiter waiter, IncomingAction incoming) {
+        if (answers(waiter) || joins(waiter)) {
+            return;
+        }
+        replicaThread.charge(Costs.SUBMISSION);
+        if (StandInSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
+            stages.taken(incoming.item());
+            waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
+            acknowledge(waiter);
+        } else {
+            refuse(waiter);
+        }
+    }
+
+    private void refuse(Waiter waiter) {
+        reply(waiter.client, REFUSAL_BYTES, () -> waiter.answer.accept(new ActionStatus.Open()));
+    }
+
+    /** A block has been certified. */
+    void review() {
+        heldReads.removeIf(this::answersRead);
+        var settled = new ArrayList<Item>();
+        waiting.values()
+                .removeIf(waiters -> waiters.stream().allMatch(this::answers)
+                        && settled.add(waiters.getFirst().action.toItem()));
+        replicaThread.post(() -> settled.forEach(item -> {
+            stages.settled(item).ifPresent(machine.timedWaits()::add);
+            replica.settle(item);
+        }));
+    }
+
+    private boolean answers(Waiter waiter) {
+        ActionStatus status = machine.ledger().status(waiter.action);
+        if (status instanceof ActionStatus.Open) {
+            return false;
+        }
+        reply(waiter.client, RECEIPT_BYTES, () -> waiter.answer.accept(status));
+        return true;
+    }
+
+    /** A node that is behind holds the read for a while. The answer is empty if that is not enough, or if it is not serving. */
+    void read(Client client, long account, long minPosition, Consumer<Optional<Read>> answer) {
+        receive(client, READ_BYTES, () -> {
+            var reader = new Reader(
+                    client, account, minPosition, machine.actor().nowMicros() + MAX_READ_WAIT_MICROS, answer);
+            if (!machine.middleman().ignoresClients() && !answersRead(reader)) {
+                heldReads.add(reader);
+            }
+        });
+    }
+
+    private boolean answersRead(Reader reader) {
+        NodeLedger ledger = machine.ledger();
+        if (!isServing || !ledger.hasState() || machine.actor().nowMicros() > reader.untilMicros) {
+            reply(reader.client, REFUSAL_BYTES, () -> reader.answer.accept(Optional.empty()));
+            return true;
+        }
+        BlockHeader block = ledger.certified();
+        if (block.position() < reader.minPosition) {
+            return false;
+        }
+        Optional<Answer> proof = ledger.read(reader.account);
+        var read = new Read(proof.map(proved -> proved.anchor().header()).orElse(block), proof);
+        reply(reader.client, READ_ANSWER_BYTES, () -> reader.answer.accept(Optional.of(read)));
+        return true;
+    }
+
+    void shakeHands(Client client, boolean resumes, Runnable done) {
+        double workMicros = resumes ? Costs.RESUMED_HANDSHAKE : Costs.FULL_HANDSHAKE;
+        Runnable answer = () -> send(client, resumes ? RESUMED_HANDSHAKE_BYTES : FULL_HANDSHAKE_BYTES, done);
+        machine.port().fromClient(HELLO_BYTES, () -> handshakeThreads.run(0, workMicros, answer));
+    }
+
+    /** Those that have been promised an answer. */
+    Stream<Client> waitingClients() {
+        return Stream.concat(
+                waiting.values().stream().flatMap(List::stream).map(Waiter::client),
+                heldReads.stream().map(Reader::client));
+    }
+
+    private void receive(Client client, int sizeBytes, Runnable handling) {
+        double workMicros = client.isDevice ? Costs.DEVICE_REQUEST : Costs.REQUEST;
+        Runnable reading = () -> apiThread.run(0, workMicros, () -> {
+            lookAtReplica();
+            handling.run();
+        });
+        machine.port().fromClient(sizeBytes + (client.isDevice ? DEVICE_REQUEST_BYTES : 0), reading);
+    }
+
+    private void lookAtReplica() {
+        if (machine.actor().nowMicros() >= lookMicros) {
+            lookMicros = machine.actor().nowMicros() + LOOK_MICROS;
+            admission = replica.admission();
+            isServing = replica.progress().isCurrent();
+        }
+    }
+
+    private void reply(Client client, int sizeBytes, Runnable arrival) {
+        if (machine.middleman().answersClients()) {
+            send(client, sizeBytes + (client.isDevice ? DEVICE_ANSWER_BYTES : 0), arrival);
+        }
+    }
+
+    private void send(Client client, int sizeBytes, Runnable arrival) {
+        machine.port()
+                .toClient(
+                        sizeBytes,
+                        client.isDevice,
+                        machine.tripMicros(client),
+                        micros -> machine.actor().post(client.actor, micros, ScheduledTask.of(arrival)));
+    }
+}

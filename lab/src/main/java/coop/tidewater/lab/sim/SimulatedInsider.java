@@ -1,0 +1,62 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ReplicaSettings;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** What a liar has of a simulated machine. */
+record SimulatedInsider(World world, Machine machine) implements Insider {
+    @Override
+    public Hash network() {
+        return world.genesis().hash();
+    }
+
+    @Override
+    public int self() {
+        return machine.id();
+    }
+
+    @Override
+    public Roster roster() {
+        return machine.process()
+                .map(SimulatedNode::roster)
+                .orElse(world.genesis().roster());
+    }
+
+    @Override
+    public ReplicaSettings settings() {
+        return world.settings();
+    }
+
+    @Override
+    public Clock clock() {
+        return machine;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return machine.random();
+    }
+
+    @Override
+    public Signature sign(Hash event) {
+        return new StandInSigner(machine.seat()).signEvent(event);
+    }
+
+    @Override
+    public void send(int peer, Message message) {
+        machine.port().send(peer, message);
+    }
+
+    @Override
+    public void smuggle(List<Item> items) {
+        machine.process().ifPresent(process -> process.smuggle(items));
+    }
+}

@@ -1,0 +1,350 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.lab.sim.net.Port;
+import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.Restorer;
+import coop.tidewater.replica.host.StageTimer;
+import coop.tidewater.replica.host.Start;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One life of a node, from start to kill: the real {@link Replica}, with a schedule in place of sockets and threads. */
+final class SimulatedNode implements Effects, Port.Listener {
+    /** How the real node's threads take their turns. */
+    private static final long REPLICA_GATHER_MICROS = 1_000;
+
+    private static final int MAX_INPUTS_PER_TICK = 64;
+    private static final long LINKS_GATHER_MICROS_PER_SEAT = 10;
+    private static final long STRAIN_MICROS = Micros.ofMillis(200);
+
+    /** To read an answer for a peer from the disk. */
+    private static final long READ_MICROS = 1_000;
+
+    private static final long TEND_MICROS = Micros.ofMillis(100);
+
+    private final World world;
+    private final Machine machine;
+    private final Processor processor;
+    private final EventLoop replicaThread;
+    private final EventLoop linksThread;
+    private final SignatureThreads signatures;
+    private final LedgerThread ledgerThread;
+    private final StageTimer stages;
+    private final Costs costs;
+    private final NodeLedger ledger;
+    private final LogThread logThread;
+    private final WatchedSigner signer;
+    private final Replica replica;
+    private final Restorer restorer;
+    private final SimulatedApi api;
+    private final Middleman.Channel toLinks;
+    private final Middleman.Channel toReplica;
+
+    /** What the links' thread has read in this turn. */
+    private final List<Runnable> read = new ArrayList<>();
+
+    private Roster roster;
+    private long withheldMark;
+
+    SimulatedNode(World world, Machine machine) {
+        this.world = world;
+        this.machine = machine;
+        this.costs = world.plan().costs();
+        this.ledger = machine.ledger();
+        this.signer = new WatchedSigner(new StandInSigner(machine.seat()));
+        NodeLedger.Head head = ledger.open();
+        roster = head.nextRoster();
+        processor = new Processor(
+                machine.actor(), machine.slowness(), costs.noise().pauses(roster.size(), machine.random()));
+        replicaThread = new EventLoop(processor, REPLICA_GATHER_MICROS, MAX_INPUTS_PER_TICK, this::tick);
+        linksThread = new EventLoop(
+                processor, LINKS_GATHER_MICROS_PER_SEAT * roster.size(), Integer.MAX_VALUE, this::handOver);
+        signatures = new SignatureThreads(processor);
+        ledgerThread = new LedgerThread(processor, costs, signatures);
+        stages = new StageTimer(machine);
+        Middleman.Channel sender = (peer, message) -> {
+            linksThread.charge(Costs.MESSAGE);
+            machine.port().send(peer, message);
+        };
+        toLinks = (peer, message) -> machine.networkAdversary().outgoing(peer, message, sender);
+        logThread = new LogThread(machine, costs, processor, mark -> post(replica -> replica.synced(mark)));
+        var start = new Start(
+                world.genesis().hash(),
+                machine.id(),
+                head.header(),
+                roster,
+                ledger.hasState(),
+                logThread.open(),
+                machine.diskIsOriginal(),
+                machine.random().nextLong());
+        replica = new Replica(start, world.settings(), signer, machine, this);
+        Middleman.Channel receiver = this::hear;
+        toReplica = (peer, message) -> machine.middleman().incoming(peer, message, receiver);
+        restorer = new Restorer(ledger, this::post);
+        restorer.reportShortfall();
+        api = new SimulatedApi(world, machine, processor, replicaThread, replica, stages);
+        processor.later(machine.random().nextLong(TEND_MICROS), this::tendLinks);
+        reportStrain();
+    }
+
+    /** A process that starts under load has its code to compile first. */
+    void warmUp() {
+        new ThreadPool(processor, 1, false).run(0, Costs.COMPILING, () -> {});
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    double busyMicros() {
+        return processor.busyMicros();
+    }
+
+    void smuggle(List<Item> items) {
+        post(replica -> replica.screened(new Message.ForwardBatch(0, List.of(), true), items));
+    }
+
+    void kill() {
+        processor.kill();
+        logThread.interrupt();
+    }
+
+    SimulatedApi api() {
+        return api;
+    }
+
+    private void post(Consumer<Replica> input) {
+        replicaThread.post(() -> input.accept(replica));
+    }
+
+    private void tendLinks() {
+        machine.tendLinks();
+        if (withheldMark > 0) {
+            sync(withheldMark);
+        }
+        processor.later(TEND_MICROS, this::tendLinks);
+    }
+
+    /** Tells the replica how busy its own thread or all the cores have been, as a real node does. */
+    private void reportStrain() {
+        long sinceMicros = processor.nowMicros();
+        long threadMicros = replicaThread.busyMicros();
+        double coreMicros = processor.busyMicros();
+        replicaThread.post(() -> processor.later(STRAIN_MICROS, () -> {
+            long elapsedMicros = processor.nowMicros() - sinceMicros;
+            double busyMicros = Math.max(
+                    (double) (replicaThread.busyMicros() - threadMicros),
+                    (processor.busyMicros() - coreMicros) / Processor.CORES);
+            post(replica -> replica.wasBusy(Math.min(1, busyMicros / elapsedMicros), elapsedMicros / Micros.PER_MILLI));
+            reportStrain();
+        }));
+    }
+
+    private void tick() {
+        replicaThread.charge(Costs.TICK);
+        replicaThread.wakeAt(Math.max(replica.tick(), machine.nowMillis() + 1) * Micros.PER_MILLI);
+    }
+
+    @Override
+    public void connected(int peer) {
+        var key = world.machines().get(peer).seat().nodeKey();
+        fromLinks(0, () -> replica.connected(peer, key));
+    }
+
+    @Override
+    public void disconnected(int peer) {
+        fromLinks(0, () -> replica.disconnected(peer));
+    }
+
+    @Override
+    public void received(int peer, Message message) {
+        fromLinks(
+                Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0),
+                () -> machine.networkAdversary().incoming(peer, message, toReplica));
+    }
+
+    private void fromLinks(double workMicros, Runnable input) {
+        linksThread.post(() -> {
+            linksThread.charge(workMicros);
+            read.add(input);
+        });
+    }
+
+    private void handOver() {
+        read.forEach(replicaThread::post);
+        read.clear();
+    }
+
+    private void hear(int peer, Message message) {
+        machine.oldDiskEvidence().ifPresent(told -> told.heard(peer, message, roster, machine.nowMillis()));
+        replica.receive(peer, message);
+    }
+
+    @Override
+    public void send(int peer, Message message) {
+        machine.sendMonitor().sends(message, roster);
+        machine.middleman().outgoing(peer, message, toLinks);
+    }
+
+    @Override
+    public void broadcast(int[] peers, Message message) {
+        machine.sendMonitor().sends(message, roster);
+        for (int peer : peers) {
+            machine.middleman().outgoing(peer, message, toLinks);
+        }
+    }
+
+    @Override
+    public void serve(int peer, Message.Request request) {
+        processor.later(READ_MICROS, () -> {
+            Message.Answer answer = request.answerFrom(ledger);
+            post(replica -> replica.served(peer, answer));
+        });
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        ledgerThread.run(0, () -> restorer.restore(snapshot, changes));
+    }
+
+    @Override
+    public void keep(int peer, Message.Piece piece) {
+        ledgerThread.run(costs.keeping(piece), () -> restorer.keep(peer, piece));
+    }
+
+    @Override
+    public void diverged(BlockHeader own, CertifiedHeader certified) {
+        halt("it made " + own + " but the network certified " + certified);
+    }
+
+    @Override
+    public void log(Event event) {
+        replicaThread.charge(Costs.admitting(event));
+        machine.networkAdversary().logged(event);
+        machine.middleman().logged(event);
+        boolean isOwn = signer.hasJustSigned(event);
+        if (isOwn) {
+            world.monitor().signed(machine.id(), roster, event.round());
+            machine.oldDiskEvidence().ifPresent(told -> told.knows(event));
+        }
+        logThread.append(event, isOwn);
+    }
+
+    @Override
+    public void sync(long mark) {
+        withheldMark = machine.middleman().gagsReplica() ? mark : 0;
+        if (withheldMark == 0) {
+            logThread.sync(mark);
+        }
+    }
+
+    @Override
+    public void check(Event event, Roster creators, int rank) {
+        signatures.check(event, rank, () -> {
+            if (world.eventChecks().isGood(event, creators)) {
+                post(replica -> replica.foundGood(event.ref()));
+            }
+        });
+    }
+
+    @Override
+    public void trust(Event event, Roster creators) {
+        signatures.trust(event);
+        if (machine.isHonest() && !world.eventChecks().isGood(event, creators)) {
+            world.monitor()
+                    .broken(Promise.P3, "node " + machine.id() + " trusted " + event + ", which holds a forgery");
+        }
+    }
+
+    @Override
+    public void screen(Message.ForwardBatch batch) {
+        signatures.screen(batch.items().size(), () -> {
+            List<Item> wellSigned = batch.items().stream()
+                    .filter(item -> CheckedItem.of(item, world.genesis().hash(), roster, StandInSigner::verifies)
+                            instanceof CheckedItem.Signed)
+                    .toList();
+            post(replica -> replica.screened(batch, wellSigned));
+        });
+    }
+
+    @Override
+    public void apply(Roster orderers, OrderedRound round) {
+        long decidingEvents = machine.sendMonitor().eventsLogged();
+        stages.decided(orderers.epoch(), round);
+        long payments = round.events().stream()
+                .mapToLong(event -> world.eventChecks().payments(event, orderers))
+                .sum();
+        ledgerThread.apply(
+                round,
+                payments,
+                () -> restorer.extend(() -> ledger.apply(orderers, round).ifPresent(head -> {
+                    machine.sendMonitor().decided(head.header().height(), decidingEvents);
+                    applied(head);
+                })));
+    }
+
+    @Override
+    public void replay(Block block) {
+        signatures.forgetBelow(block.header());
+        ledgerThread.replay(block.header().actionCount(), () -> restorer.extend(() -> applied(ledger.replay(block))));
+    }
+
+    private void applied(NodeLedger.Head head) {
+        world.monitor().applied(machine.id(), head.header());
+        post(replica -> {
+            stages.applied(head.header());
+            replica.applied(head.header(), head.nextRoster());
+        });
+    }
+
+    @Override
+    public void certify(CertifiedHeader certified) {
+        // Of the block's own roster: the replica may be in the next epoch before the applier gets to it.
+        int depth = world.plan().rules().apply(roster.size()).depth();
+        stages.certified(certified.header());
+        ledgerThread.certify(roster.supermajority(), () -> {
+            ledger.certify(certified);
+            world.monitor().certified(certified.header().height(), ledger);
+            api.review();
+            BlockHeader durable = ledger.durable();
+            machine.log().trim(durable.nextEpoch(), durable.nextRound() - 1 - depth);
+        });
+    }
+
+    @Override
+    public void enter(Roster next) {
+        roster = next;
+    }
+
+    @Override
+    public void halt(String reason) {
+        if (machine.isHonest()) {
+            world.monitor().broken(Promise.P6, "node " + machine.id() + " halted: " + reason);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package coop.tidewater.lab.sim;
+
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.proof.CheckedItem;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.replica.host.Signer;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+
+/**
+ * Signatures of the true size that cost nothing. They tell keys and messages apart, and shares add up as BLS's do, but
+ * anyone could forge them: a simulated liar must simply not.
+ */
+record StandInSigner(Seat seat) implements Signer {
+    static Seat seatOf(int node) {
+        var blockKey = BlsPublicKey.of(
+                ByteBuffer.allocate(BlsPublicKey.BYTES).putInt(node).array());
+        return new Seat(node, keyOf(-1L - node), blockKey, keyOf(Long.MIN_VALUE + node), "node" + node + ":1");
+    }
+
+    /** The block key is a real one, since the ledger checks that it is possessed. */
+    static Candidate newKeysFor(int node, int serial) {
+        Seat old = seatOf(node);
+        PublicKey nodeKey = keyOf(Long.MAX_VALUE - serial);
+        BlsSecretKey blockKey = BlsSecretKey.fromSeed(nodeKey.bytes());
+        return new Candidate(
+                new Seat(node, nodeKey, blockKey.publicKey(), old.operatorKey(), old.address()),
+                blockKey.provePossession());
+    }
+
+    /** The ledger's own check of an event, but for the signatures. */
+    static BiFunction<Event, Roster, CheckedEvent> checker(Hash network) {
+        BiPredicate<Seat, SignedHeader> hasSigned = (seat, event) ->
+                new StandInSigner(seat).isEventSignedBy(seat, event.header().hash(network), event.signature());
+        return (event, roster) -> CheckedEvent.of(
+                event, roster, item -> CheckedItem.of(item, roster, StandInSigner::verifies, hasSigned));
+    }
+
+    static PublicKey keyOf(long account) {
+        return PublicKey.of(Hash.of(new Encoder().fixed64(account)).bytes());
+    }
+
+    static Action sign(Hash network, long signer, long number, Operation operation) {
+        return sign(network, signer, keyOf(signer), number, operation);
+    }
+
+    static Action sign(Hash network, long signer, PublicKey key, long number, Operation operation) {
+        return Action.create(
+                network, signer, key, number, Action.NO_EXPIRY, operation, _ -> signature(tag(signer, number)));
+    }
+
+    static Action forge(Hash network, long signer, long number, Operation operation) {
+        return Action.create(
+                network,
+                signer,
+                keyOf(signer),
+                number,
+                Action.NO_EXPIRY,
+                operation,
+                _ -> signature(~tag(signer, number)));
+    }
+
+    static boolean verifies(Action action) {
+        var signature = ByteBuffer.wrap(action.bytes(), action.bytes().length - Signature.BYTES, Signature.BYTES);
+        return signature.equals(
+                ByteBuffer.wrap(signature(tag(action.signer(), action.number())).bytes()));
+    }
+
+    @Override
+    public boolean holds(Seat other) {
+        return seat.equals(other);
+    }
+
+    @Override
+    public Signature signEvent(Hash event) {
+        return signature(tag(seat, event));
+    }
+
+    @Override
+    public boolean isEventSignedBy(Seat creator, Hash event, Signature signature) {
+        return tagOf(signature) == tag(creator, event);
+    }
+
+    @Override
+    public BlsSignature signBlock(Hash block) {
+        return share(tag(seat, block));
+    }
+
+    @Override
+    public Optional<BlsSignature> aggregate(List<BlsSignature> shares) {
+        return Optional.of(share(shares.stream().mapToLong(StandInSigner::tagOf).sum()));
+    }
+
+    @Override
+    public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
+        return tagOf(aggregate)
+                == signers.stream().mapToLong(signer -> tag(signer, block)).sum();
+    }
+
+    private static long tag(Seat signer, Hash message) {
+        return tag(signer.nodeKey().hashCode(), message.first());
+    }
+
+    private static long tag(long signer, long message) {
+        return new SplittableRandom(new SplittableRandom(signer).nextLong() ^ message).nextLong();
+    }
+
+    /** The only part of a signature that counts. */
+    static long tagOf(Signature signature) {
+        return ByteBuffer.wrap(signature.bytes()).getLong();
+    }
+
+    private static long tagOf(BlsSignature share) {
+        return ByteBuffer.wrap(share.bytes()).getLong();
+    }
+
+    private static Signature signature(long tag) {
+        return Signature.of(ByteBuffer.allocate(Signature.BYTES).putLong(tag).array());
+    }
+
+    private static BlsSignature share(long tag) {
+        return BlsSignature.of(
+                ByteBuffer.allocate(BlsSignature.BYTES).putLong(tag).array());
+    }
+}

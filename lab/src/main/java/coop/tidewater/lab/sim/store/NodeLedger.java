@@ -1,0 +1,57 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.Restorable;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
+import java.util.Optional;
+
+/** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
+public interface NodeLedger extends Donor, Restorable {
+    /** A block, and the roster of the one after it. */
+    record Head(BlockHeader header, Roster nextRoster) {}
+
+    /** Returns to the newest certified block on the disk. */
+    Head open();
+
+    /** True if anything was unsynced. */
+    boolean losePower();
+
+    /** Empty if the round's epoch has ended. */
+    Optional<Head> apply(Roster roster, OrderedRound round);
+
+    Head replay(Block block);
+
+    void certify(CertifiedHeader block);
+
+    BlockHeader certified();
+
+    /** The newest certified block that would survive a loss of power. */
+    BlockHeader durable();
+
+    /** The blocks from here up must all be on the disk. Lower ones may have been pruned, or skipped by a snapshot. */
+    long keptFromHeight();
+
+    /** Another disk, which holds what this one does now. */
+    NodeLedger copy();
+
+    /** Changes a record of the state on the disk, as no checksum would notice. */
+    void damage();
+
+    /** Reads all that a snapshot may have left out, and throws if any of it is missing or wrong. */
+    void readEveryPost();
+
+    Governance governance();
+
+    /** As of the newest certified block. */
+    ActionStatus status(Action action);
+
+    /** The account with its proof, if this ledger keeps accounts. */
+    Optional<Answer> read(long account);
+}

@@ -1,0 +1,27 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.protocol.event.Event;
+import java.util.List;
+
+/** A node's event log, which outlives its process. */
+public interface NodeLog {
+    /** All that it holds, in the order written. */
+    List<Event> open();
+
+    /** Appends the events and syncs. */
+    void write(List<Entry> entries);
+
+    /** The process dies somewhere in the middle of a {@link #write}. */
+    void interrupt(List<Entry> entries);
+
+    /** True if anything was unsynced. */
+    boolean losePower();
+
+    /** Allows the events of earlier epochs, and those below this round, to be forgotten. */
+    void trim(long epoch, long round);
+
+    /** Another disk, which holds what is synced on this one now. */
+    NodeLog copy();
+
+    record Entry(Event event, boolean isOwn) {}
+}

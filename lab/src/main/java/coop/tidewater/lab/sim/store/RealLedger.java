@@ -1,0 +1,239 @@
+package coop.tidewater.lab.sim.store;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Toll;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
+/** The real {@link Ledger} on a store in memory, with checkpoints every few blocks. */
+public final class RealLedger implements NodeLedger {
+    private static final int MAX_BLOCKS_PER_SYNC = 32;
+
+    /** The ledger promises to find the receipts of this many. */
+    private static final int CHECKPOINTS_WITH_RECEIPTS = 256;
+
+    private final Genesis genesis;
+    private final MemoryStore store;
+    private final BiFunction<Event, Roster, CheckedEvent> check;
+    private final RandomGenerator random;
+    private final Cadence cadence;
+    private final Retention retention;
+    private Ledger ledger;
+    private long skippedHeight;
+
+    public RealLedger(
+            Genesis genesis,
+            MemoryStore store,
+            Retention retention,
+            BiFunction<Event, Roster, CheckedEvent> check,
+            RandomGenerator random) {
+        this.retention = retention;
+        this.genesis = genesis;
+        this.store = store;
+        this.check = check;
+        this.random = random;
+        this.cadence = new Cadence(
+                1 + random.nextInt(MAX_BLOCKS_PER_SYNC),
+                retention.blocksPerCheckpoint(),
+                Cadence.STANDARD.actionsPerCheckpoint(),
+                Cadence.STANDARD.bytesPerCheckpoint());
+        this.ledger = openLedger();
+    }
+
+    private Ledger openLedger() {
+        return Ledger.open(genesis, store, Runnable::run, cadence, retention.historyBytes());
+    }
+
+    @Override
+    public Head open() {
+        ledger = openLedger();
+        return headOf(ledger.head());
+    }
+
+    @Override
+    public long keptFromHeight() {
+        return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY
+                ? skippedHeight + 1
+                : keptFor(SnapshotStore.SNAPSHOTS);
+    }
+
+    private long keptFor(long checkpoints) {
+        return 1 + Math.max(skippedHeight, certified().height() - checkpoints * cadence.blocksPerCheckpoint());
+    }
+
+    @Override
+    public NodeLedger copy() {
+        var copy = new RealLedger(genesis, store.copy(), retention, check, random);
+        copy.skippedHeight = skippedHeight;
+        return copy;
+    }
+
+    @Override
+    public void damage() {
+        Table table =
+                List.of(Table.ACCOUNTS, Table.SPACES, Table.POST_PAGE_ROOTS).get(random.nextInt(3));
+        store.get(table, 0).map(byte[]::clone).ifPresent(record -> {
+            record[random.nextInt(record.length)] ^= 1;
+            store.write(List.of(Run.of(table, 0, random.nextBoolean() ? record : new byte[0])));
+            store.sync();
+        });
+    }
+
+    @Override
+    public Governance governance() {
+        return ledger.governance();
+    }
+
+    @Override
+    public void readEveryPost() {
+        var query = new Query.OfPost(0);
+        while (ledger.read(query).open(query).isPresent()) {
+            query = new Query.OfPost(query.post() + 1);
+        }
+    }
+
+    @Override
+    public boolean losePower() {
+        int unsynced = store.unsyncedWrites();
+        store.losePower(random.nextInt(unsynced + 1));
+        return unsynced > 0;
+    }
+
+    @Override
+    public Optional<Head> apply(Roster roster, OrderedRound round) {
+        List<CheckedEvent> events =
+                round.events().stream().map(event -> check.apply(event, roster)).toList();
+        return ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+                .map(RealLedger::headOf);
+    }
+
+    @Override
+    public Head replay(Block block) {
+        return headOf(ledger.replay(block));
+    }
+
+    private static Head headOf(Applied applied) {
+        return new Head(applied.header(), applied.nextRoster());
+    }
+
+    @Override
+    public void certify(CertifiedHeader block) {
+        ledger.certify(block);
+    }
+
+    @Override
+    public BlockHeader certified() {
+        return ledger.certified().header();
+    }
+
+    @Override
+    public BlockHeader durable() {
+        return ledger.durable().header();
+    }
+
+    @Override
+    public List<Block> blocks(long fromHeight, int maxCount, long maxBytes) {
+        return ledger.blocks(fromHeight, maxCount, maxBytes);
+    }
+
+    @Override
+    public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
+        return ledger.epochChanges(fromEpoch, maxCount);
+    }
+
+    @Override
+    public List<Anchor> snapshots() {
+        return ledger.snapshots();
+    }
+
+    @Override
+    public Optional<byte[]> piece(PieceId id) {
+        return ledger.piece(id);
+    }
+
+    @Override
+    public boolean hasState() {
+        return ledger.hasState();
+    }
+
+    @Override
+    public boolean isRestoring() {
+        return ledger.isRestoring();
+    }
+
+    @Override
+    public void restore(Anchor snapshot, List<EpochChange> changes) {
+        skippedHeight = Math.max(skippedHeight, snapshot.header().height());
+        ledger.restore(snapshot, changes);
+    }
+
+    @Override
+    public Delivery take(PieceId id, byte[] bytes) {
+        return ledger.take(id, bytes);
+    }
+
+    @Override
+    public Shortfall takeShortfall() {
+        return ledger.takeShortfall();
+    }
+
+    @Override
+    public Applied head() {
+        return ledger.head();
+    }
+
+    @Override
+    public ActionStatus status(Action action) {
+        return switch (ledger.standing(action)) {
+            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> new ActionStatus.Open();
+            case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
+                ledger.receipt(action.id()).map(RealLedger::verified).orElseGet(() -> closed(action));
+        };
+    }
+
+    /** A node has no receipts for the blocks that it has pruned, or that a snapshot took it past. */
+    private ActionStatus closed(Action action) {
+        return new ActionStatus.Closed(
+                Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS)),
+                ledger.mayHaveSkipped(action, Toll.FREE));
+    }
+
+    private static ActionStatus verified(Receipt receipt) {
+        if (!receipt.inclusion().isIn(receipt.block().header())) {
+            throw new IllegalStateException("the receipt for position " + receipt.position() + " does not verify");
+        }
+        return new ActionStatus.Receipted(
+                receipt.position(), receipt.outcome(), receipt.block().header());
+    }
+
+    @Override
+    public Optional<Answer> read(long account) {
+        return Optional.of(ledger.read(new Query.OfAccount(account)));
+    }
+}
