@@ -64,4 +64,25 @@ The peak at 300 nodes takes three to four minutes on eight cores. A profile is f
 
 `c0a0b2c` has this simulator and the shared clients, and the replica before its mechanisms were merged. `./commons sim --scenario NAME --nodes 300 --first-seed S`, p50 / p99 in ms:
 
-@BASE@
+| Scenario | Seed 1 | Seed 2 | Seed 3 | p99 at healthy nodes, seed 1 |
+|---|---|---|---|---|
+| `peak` | 1,040 / 1,663 | 1,040 / 1,696 | 1,073 / 1,638 | |
+| `third-down` | 1,737 / 3,965 | 1,778 / 4,014 | 1,753 / 3,981 | 2,097 |
+| `slow-third` | 1,933 / 2,916 | 1,925 / 2,867 | 1,950 / 3,146 | 2,802 |
+| `liars` | 1,384 / 3,998 | 1,434 / 4,096 | 1,450 / 3,965 | 3,195 |
+| `lossy` | 1,270 / 1,704 | | | |
+| `crashes` | 1,753 / 4,686 | | | 4,653 |
+| `third-back` | 1,663 / 4,047 | | | 4,030 |
+| `return` | 1,044 / 3,260 | | | 3,228 |
+| `hot-node` | 1,769 / 3,965 | | | 2,146 |
+| `fork-bomb` | 1,028 / 3,785 | | | 3,506 |
+| `fork` | 1,221 / 5,308 | | | 5,243 |
+| `withhold` | 1,860 / 4,948 | | | 3,916 |
+| `stall --peak-seconds 3` | 36,438 / 63,439 | | | |
+| `hoard` | **collapsed** | | | |
+| `weak-uplink` | **collapsed** | | | |
+
+Those that ended kept every promise and gave nothing up. The last two were stopped without a verdict, with a million actions open and the rounds nearly still: `hoard` made four
+rounds in 40 s, and `weak-uplink` one in 8 s. The weak node is needed, since a third are down, and its clients' answers alone are more than its link carries ([361](361-limits-and-stages.md) changed how they queue).
+
+On this commit `crashes` is further from the real 2,800 / 7,800 than the table says. It has a new admission path and other draws, so it is neither the same replica nor the same run.
