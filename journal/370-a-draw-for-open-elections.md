@@ -22,6 +22,10 @@ Only the first and last were built here.
 `./commons test -pl hashgraph -am -Dtest=DrawTest -DexcludedGroups=none` prints these. The liars see the honest tickets before they vote, and spoil every draw that one of them wins; the test
 demands that each run ends within three rounds of the first draw that an honest node wins, and not before. It runs the ordering rule alone, with stand-ins for the signatures.
 
+**On real nodes** no election lasts five voting rounds unless it is attacked, so one run used a build with the draws moved to the third and sixth:
+`./commons bench workloads/crashes.json --nodes 7 --wan --rate-factor 0.01 --member-factor 0.005 --time-factor 0.5 --state-gb 0.001`. It held 15 draws. The nodes
+checked 105 tickets with real keys, found all genuine, and kept every promise.
+
 **Choices on the way.**
 
 - *The ticket is in the event's header,* not folded into the parents' hash, where it would have left the format of evidence alone. It costs a byte an event, and a reader can see it.
