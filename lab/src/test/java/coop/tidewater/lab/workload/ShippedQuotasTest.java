@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The founding budgets against what each workload can be expected to ask, at twice its rate and with no refill at all.
@@ -46,8 +47,36 @@ class ShippedQuotasTest {
     @ParameterizedTest
     @MethodSource("files")
     void carryEveryWorkload(Path file) {
+        check(Workload.read(file));
+    }
+
+    /** Each replaces a field wherever the peak has it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'mix': {'from_treasury': 1}",
+                "'mix': {'transfer': 1}",
+                "'mix': {'post': 1}",
+                "'mix': {'join': 1}",
+                "'mix': {'role': 0.5, 'transfer': 0.5}",
+                "'zipf': {'senders': 1.4, 'recipients': 1, 'spaces': 2, 'entry_nodes': 0}",
+                "'post_bytes': {'median': 4000, 'p99': 16384}",
+                "'coop_skew': 0",
+                "'coop_skew': 2",
+                "'coops': 2",
+                "'coops': 2000"
+            })
+    void carryOtherShapesOfThePeak(String field) throws IOException {
+        String name = field.substring(1, field.indexOf("':"));
+        String peak = Files.readString(WORKLOADS.resolve("peak.json"));
+        String other = peak.replaceAll('"' + name + "\": *(\\{[^}]*}|[0-9.]+)", field.replace('\'', '"'));
+        assertThat(other).isNotEqualTo(peak);
+        check(Workload.parse(other));
+    }
+
+    private static void check(Workload unscaled) {
         for (double memberFactor : new double[] {1, 0.1, 0.01}) {
-            Workload workload = new Scaling(2, memberFactor, 1, OptionalDouble.empty()).apply(Workload.read(file));
+            Workload workload = new Scaling(2, memberFactor, 1, OptionalDouble.empty()).apply(unscaled);
             IntStream.of(1, workload.coops() / 2, workload.coops()).forEach(rank -> check(workload, rank));
         }
     }
