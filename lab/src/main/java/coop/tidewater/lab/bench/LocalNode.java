@@ -116,6 +116,13 @@ final class LocalNode {
         startOnNewDisk();
     }
 
+    void forgetFoundingState() throws IOException {
+        List<String> others = Files.readAllLines(folder.configFile()).stream()
+                .filter(line -> !line.startsWith("founding-state"))
+                .toList();
+        Files.write(folder.configFile(), others);
+    }
+
     void startOnEmptyDisk() throws IOException {
         Folders.delete(folder.data());
         startOnNewDisk();

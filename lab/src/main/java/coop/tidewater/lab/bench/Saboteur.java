@@ -21,6 +21,7 @@ final class Saboteur implements AutoCloseable {
     private record Victim(Fault fault, int node) {}
 
     private final LocalNetwork network;
+    private final boolean hasFullQuotas;
     private final Departures departures;
     private final Consumer<String> progress;
     private final Map<Victim, Backup> backups = new HashMap<>();
@@ -28,6 +29,7 @@ final class Saboteur implements AutoCloseable {
     Saboteur(BenchPlan plan, Genesis genesis, LocalNetwork network, Consumer<String> progress) {
         this.network = network;
         this.progress = progress;
+        hasFullQuotas = plan.hasFullQuotas();
         departures = new Departures(plan, genesis, network, progress);
     }
 
@@ -75,7 +77,13 @@ final class Saboteur implements AutoCloseable {
                 node.start();
             }
             case Fault.OldDisk _ -> node.startOn(Objects.requireNonNull(backups.remove(victim)));
-            case Fault.Wipe _ -> node.startOnEmptyDisk();
+            case Fault.Wipe _ -> {
+                // Full quotas stand for years of growth, which no node could take from its copy of the founding state.
+                if (hasFullQuotas) {
+                    node.forgetFoundingState();
+                }
+                node.startOnEmptyDisk();
+            }
             case Fault.Leave _ -> departures.comeBack(victim.node());
             case Fault.Clock _, Fault.Lie _ -> Part.cue(step, node.folder());
             case Fault.Partition _, Fault.Slow _ -> {}
