@@ -33,3 +33,5 @@ liar's own self-parent, which costs it nothing, and the test demands that the no
 **It paid at once.** After the replica's fetching was rewritten, every mutant could still be planted, and two were no longer caught. The ladder of `RelicLadderTest` is now noticed as it arrives, so
 `parent-dropped-unnoticed` never came into play; and the simulated fork bomb passed its limit even with `sponsors-never-slowed`. Both rules now have unit tests. `--check` does not compile a mutant,
 so it cannot see that a replacement has gone stale: only the whole run does.
+
+All 67 mutants are then caught in 4 min 18 s, on 16 cores of a machine with a load of 60 to 100 (`time lab/mutants/run`: 30 core-minutes, the slowest 103 s).

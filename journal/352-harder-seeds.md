@@ -27,3 +27,5 @@ in the first 48 seeds, and hostile members' actions are carried. The load is at 
   `EventBufferTest` has the five events, since the seed's run will shift.
 - Seed 1582 was the check's fault. An event left the send queue after its epoch had ended, and `Conduct` read its creator's number by the new roster, so took another's event for the node's own.
   It now reads it by the event's epoch, and so also checks own events that leave that late.
+
+After that, seeds 1 to 2,000 and 20,001 to 24,000 passed.
