@@ -2,6 +2,8 @@ package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
 import coop.tidewater.client.failover.FailoverPolicy;
+import coop.tidewater.lab.wan.Sites;
+import coop.tidewater.lab.workload.Shuffles;
 import coop.tidewater.lab.workload.Traffic.Retry;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +60,20 @@ final class Errands {
     }
 
     private FailoverPolicy policyOf(long account) {
-        return policies.computeIfAbsent(account, _ -> new FailoverPolicy(stage.nodes(), random.nextInt()));
+        return policies.computeIfAbsent(account, this::newPolicy);
+    }
+
+    /** A device is taken to have measured its own node and a few drawn ones on an earlier visit, as the library does. */
+    private FailoverPolicy newPolicy(long account) {
+        var policy = new FailoverPolicy(stage.nodes(), random.nextInt());
+        if (stage.hasDevice(account, timers.seconds())) {
+            int home = stage.cast().homeOf((int) account);
+            policy.introduce(home, Sites.roundTripMillis(home, home));
+            for (int node : Shuffles.distinct(FailoverPolicy.NODES_DRAWN, stage.nodes(), random)) {
+                policy.introduce(node, Sites.roundTripMillis(home, node));
+            }
+        }
+        return policy;
     }
 
     private long nowMillis() {

@@ -1,44 +1,66 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.crowd.KeptConnections;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** The connections of members' own devices. A new one takes a round trip for TCP and one for TLS, which the node works for. */
+/**
+ * The connections of members' own devices. Each carries one request at a time. A new one takes a round trip for TCP and
+ * one for TLS, which the node works for.
+ */
 final class DeviceConnections {
-    private static final long KEPT_MICROS = Micros.ofSeconds(KeptConnections.KEPT_SECONDS);
+    private static final long KEPT_MICROS = Micros.ofSeconds(60);
 
     private record Ends(long member, int node) {}
 
-    private record Request(SimulatedApi.Client client, Runnable sending) {}
+    /** One device's connections to one life of a node. A later life has neither them nor the session. */
+    final class Pool {
+        private final Machine node;
+        private final int life;
+        private int idleConnections;
+        private long lastUseMicros;
+        private boolean hasSession;
 
-    private static final class Connection {
-        /** The node's life in which it was dialled. A later one has neither the connection nor the session. */
-        final int life;
+        private Pool(Machine node) {
+            this.node = node;
+            this.life = node.life();
+        }
 
-        long lastUseMicros;
+        /** Sends on an idle connection or a new one, or else tells the client that there is none to be had. */
+        void ask(SimulatedApi.Client client, Consumer<SimulatedApi> request) {
+            if (actor.nowMicros() - lastUseMicros > KEPT_MICROS) {
+                idleConnections = 0;
+            }
+            if (idleConnections > 0) {
+                idleConnections--;
+                node.ask(client, request);
+                return;
+            }
+            boolean resumes = hasSession;
+            Runnable shakenHands = () -> {
+                opened++;
+                hasSession = true;
+                node.ask(client, request);
+            };
+            // A closed port refuses the first packet, so only a running node is sent the second.
+            long helloMicros = actor.nowMicros() + (node.process().isPresent() ? 2 * node.tripMicros(client) : 0);
+            actor.at(helloMicros, () -> node.ask(client, api -> api.shakeHands(client, resumes, shakenHands)));
+        }
 
-        /** While the handshake lasts. */
-        @Nullable
-        List<Request> waiting = new ArrayList<>(1);
-
-        Connection(int life) {
-            this.life = life;
+        /** A request has had its answer. */
+        void release() {
+            idleConnections++;
+            lastUseMicros = actor.nowMicros();
         }
     }
 
-    private final World world;
     private final Actor actor;
-    private final Map<Ends, Connection> connections = new HashMap<>();
+    private final Map<Ends, Pool> pools = new HashMap<>();
     private long opened;
 
-    DeviceConnections(World world, Actor actor) {
-        this.world = world;
+    DeviceConnections(Actor actor) {
         this.actor = actor;
     }
 
@@ -46,44 +68,9 @@ final class DeviceConnections {
         return opened;
     }
 
-    /** Sends once the member has a connection to the node, or else tells the client that there is none to be had. */
-    void whenOpen(long member, SimulatedApi.Client client, Machine node, Runnable sending) {
-        var ends = new Ends(member, node.id());
-        Connection connection = connections.get(ends);
-        boolean isSameLife = connection != null && connection.life == node.life();
-        if (connection == null || !isSameLife || actor.nowMicros() - connection.lastUseMicros > KEPT_MICROS) {
-            connection = dial(ends, client.homeNode(), node, isSameLife);
-        }
-        connection.lastUseMicros = actor.nowMicros();
-        if (connection.waiting == null) {
-            sending.run();
-        } else {
-            connection.waiting.add(new Request(client, sending));
-        }
-    }
-
-    private Connection dial(Ends ends, int homeNode, Machine node, boolean resumes) {
-        var connection = new Connection(node.life());
-        connections.put(ends, connection);
-        var dialler = new SimulatedApi.Client(actor, homeNode, true, () -> {
-            connections.remove(ends, connection);
-            endHandshake(connection)
-                    .forEach(request -> request.client.disconnected().run());
-        });
-        Runnable shakenHands = () -> {
-            opened++;
-            endHandshake(connection).forEach(request -> request.sending.run());
-        };
-        long roundTripMicros = 2 * world.plan().topology().oneWayMicros(homeNode, node.id());
-        // A closed port refuses the first packet, so only a running node is sent the second.
-        long helloMicros = actor.nowMicros() + (node.process().isPresent() ? roundTripMicros : 0);
-        actor.at(helloMicros, () -> node.ask(dialler, api -> api.shakeHands(dialler, resumes, shakenHands)));
-        return connection;
-    }
-
-    private static List<Request> endHandshake(Connection connection) {
-        List<Request> waiting = connection.waiting;
-        connection.waiting = null;
-        return waiting == null ? List.of() : waiting;
+    Pool between(long member, Machine node) {
+        return pools.compute(
+                new Ends(member, node.id()),
+                (_, pool) -> pool != null && pool.life == node.life() ? pool : new Pool(node));
     }
 }

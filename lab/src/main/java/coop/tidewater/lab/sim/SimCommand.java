@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.ClientOption;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
@@ -182,21 +183,20 @@ public final class SimCommand implements Callable<Integer> {
                 .putPOJO("pace", tuning.pace(size))
                 .putPOJO("rules", tuning.rules(size))
                 .putPOJO("costs", tuning.costs());
-        var population = new Population(supported(scenario.workload(seconds, scaling())), size);
+        var population = new Population(scenario.workload(seconds, scaling()), size);
         List<Result> results = seedRange(1)
                 .mapToObj(seed -> run(
                         scenario.plan(seed, population, tuning, tuning.discipline())
                                 .with(client.kind()),
                         threads))
                 .toList();
-        return report.setAll(summary.toJson()).setAll(results.getFirst().details());
-    }
-
-    private static Workload supported(Workload workload) {
-        if (!workload.abusers().isEmpty()) {
-            throw new WorkloadException(workload.name() + ": the simulator has no abusers");
+        report.setAll(summary.toJson()).setAll(results.getFirst().details());
+        if (!population.workload().abusers().isEmpty()) {
+            report.put("standard", false)
+                    .put("left_out", "the abusers, who need a real node's API: use 'commons bench'");
+            report.withObjectProperty("promises").remove(Promise.P7.label());
         }
-        return workload;
+        return report;
     }
 
     /** Small runs have a thread each, which wastes less than sharing them. Large ones would not fit in memory so. */

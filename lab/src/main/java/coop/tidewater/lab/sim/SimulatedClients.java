@@ -61,7 +61,7 @@ final class SimulatedClients implements Timers, NodeApi {
         this.actor = actor;
         Hash network = world.genesis().hash();
         var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
-        devices = new DeviceConnections(world, actor);
+        devices = new DeviceConnections(actor);
         stage = new Stage(
                 world.cast(),
                 new PlannedHealth(plan),
@@ -112,40 +112,25 @@ final class SimulatedClients implements Timers, NodeApi {
     }
 
     private void submit(Action action, boolean isRepeat, boolean isDevice, int node, Listener listener) {
-        SimulatedApi.Client client = clientFor(action.signer(), isDevice, node, listener);
+        var call = new Call(action.signer(), isDevice, node, listener);
         Optional<Runnable> onTaken = plan.client().wantsAcknowledgementOf(action)
                 ? Optional.of(() -> listener.hear(TAKEN, node, seconds()))
                 : Optional.empty();
-        ask(
-                action.signer(),
-                client,
-                node,
-                api -> api.submit(
-                        client,
-                        action,
-                        isRepeat,
-                        onTaken,
-                        status -> listener.hear(replyTo(action, status), node, seconds())));
+        call.send(
+                api -> api.submit(call.client, action, isRepeat, onTaken, status -> call.end(replyTo(action, status))));
     }
 
     /** Whatever the query, it is the reader's account that is proved, and that is checked. */
     @Override
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
-        SimulatedApi.Client client = clientFor(reader, stage.hasDevice(reader, seconds()), node, listener);
+        var call = new Call(reader, stage.hasDevice(reader, seconds()), node, listener);
         Optional<Saved> saved = Optional.ofNullable(lastSaved.get(reader));
-        ask(
-                reader,
-                client,
-                node,
-                api -> api.read(client, reader, minPosition, answer -> {
-                    answer.flatMap(SimulatedApi.Read::proof)
-                            .ifPresent(proof -> world.monitor().proved(proof, saved));
-                    listener.hear(
-                            answer.<Reply>map(read -> new Reply.Value(read.block(), false))
-                                    .orElse(NOT_READY),
-                            node,
-                            seconds());
-                }));
+        call.send(api -> api.read(call.client, reader, minPosition, answer -> {
+            answer.flatMap(SimulatedApi.Read::proof)
+                    .ifPresent(proof -> world.monitor().proved(proof, saved));
+            call.end(answer.<Reply>map(read -> new Reply.Value(read.block(), false))
+                    .orElse(NOT_READY));
+        }));
     }
 
     private void awaitCue() {
@@ -179,17 +164,29 @@ final class SimulatedClients implements Timers, NodeApi {
         };
     }
 
-    private SimulatedApi.Client clientFor(long account, boolean isDevice, int node, Listener listener) {
-        int homeNode = world.cast().homeOf((int) account) % plan.nodes();
-        return new SimulatedApi.Client(actor, homeNode, isDevice, () -> listener.hear(UNREACHABLE, node, seconds()));
-    }
+    /** One request to one node. */
+    private final class Call {
+        private final SimulatedApi.Client client;
+        private final Machine node;
+        private final Listener listener;
+        private final Optional<DeviceConnections.Pool> connections;
 
-    private void ask(long account, SimulatedApi.Client client, int node, Consumer<SimulatedApi> request) {
-        Machine machine = world.machines().get(node);
-        if (client.isDevice()) {
-            devices.whenOpen(account, client, machine, () -> machine.ask(client, request));
-        } else {
-            machine.ask(client, request);
+        Call(long account, boolean isDevice, int nodeId, Listener listener) {
+            this.node = world.machines().get(nodeId);
+            this.listener = listener;
+            int homeNode = world.cast().homeOf((int) account) % plan.nodes();
+            client = new SimulatedApi.Client(
+                    actor, homeNode, isDevice, () -> listener.hear(UNREACHABLE, nodeId, seconds()));
+            connections = isDevice ? Optional.of(devices.between(account, node)) : Optional.empty();
+        }
+
+        void send(Consumer<SimulatedApi> request) {
+            connections.ifPresentOrElse(pool -> pool.ask(client, request), () -> node.ask(client, request));
+        }
+
+        void end(Reply reply) {
+            connections.ifPresent(DeviceConnections.Pool::release);
+            listener.hear(reply, node.id(), seconds());
         }
     }
 }
