@@ -55,7 +55,8 @@ public final class Reporter {
                 IntStream.range(0, workload.phases().size())
                         .mapToObj(this::phase)
                         .toList(),
-                Percentiles.of(tally.healthyEntry()),
+                tally.bySecond().stream().map(second -> second.millisAt(99)).toList(),
+ Percentiles.of(tally.healthyEntry()),
                 Percentiles.of(tally.sparedEntry()),
                 tally.worstCoopP99Millis(),
                 Percentiles.of(reads),
