@@ -1,11 +1,17 @@
 package coop.tidewater.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -37,6 +43,19 @@ class ArchitectureTest {
                     .resideInAPackage("coop.tidewater.replica." + part)
                     .check(PRODUCT);
         }
+    }
+
+    @Test
+    void noTwoClassesShareAName() throws IOException {
+        var names = new ArrayList<String>();
+        for (String module : MODULES) {
+            try (Stream<Path> files = Files.walk(Path.of("..", module, "src"))) {
+                files.map(file -> file.getFileName().toString())
+                        .filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))
+                        .forEach(names::add);
+            }
+        }
+        assertThat(names).contains("Replica.java").doesNotHaveDuplicates();
     }
 
     private static void requireLayers(String prefix, List<String> layers) {

@@ -51,7 +51,7 @@ class CoinRoundTest {
         assertThat(splitVote(10, 10).graph.decidedRound()).isEqualTo(-1);
         var verdicts = new HashSet<Boolean>();
         for (int variant = 0; variant < 30; variant++) {
-            Script script = splitVote(10, 60, variant);
+            GraphScript script = splitVote(10, 60, variant);
             var twin = new Twin(4, new Rules(50, 10, Judges.ANY));
             script.events.values().forEach(twin::learn);
             assertThat(script.ordered.values()).containsExactlyInAnyOrderElementsOf(twin.order());
@@ -66,7 +66,7 @@ class CoinRoundTest {
     /** A liar signs a coin-round witness twice, and shows different signatures to different nodes. */
     @Test
     void case1SigningAWitnessTwiceDoesNotGiveTwoCoins() {
-        Script script = splitVote(10, 60);
+        GraphScript script = splitVote(10, 60);
         assertThat(script.ordered).isNotEmpty();
         var random = new Random(1);
         for (int node = 0; node < 30; node++) {
@@ -90,12 +90,13 @@ class CoinRoundTest {
         return again;
     }
 
-    private static Script splitVote(int coinPeriod, int lastRound) {
+    private static GraphScript splitVote(int coinPeriod, int lastRound) {
         return splitVote(coinPeriod, lastRound, 0);
     }
 
-    private static Script splitVote(int coinPeriod, int lastRound, int variant) {
-        Script script = new Script(1_000L * variant).play("roster 4 depth 50 coin " + coinPeriod + " judges ANY");
+    private static GraphScript splitVote(int coinPeriod, int lastRound, int variant) {
+        GraphScript script =
+                new GraphScript(1_000L * variant).play("roster 4 depth 50 coin " + coinPeriod + " judges ANY");
         script.play(OPENING);
         for (int round = 1; round < lastRound; round++) {
             script.play(SPLIT_ROUND.replace("R", "" + round).replace("N", "" + (round + 1)));

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HashgraphTest {
-    private final Script script = new Script().play("""
+    private final GraphScript script = new GraphScript().play("""
             roster 4 depth 2 coin 10 judges ALL
             a0 round 0:
             b0 round 0:

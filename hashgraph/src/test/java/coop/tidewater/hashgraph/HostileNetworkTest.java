@@ -2,7 +2,7 @@ package coop.tidewater.hashgraph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.hashgraph.Network.Seen;
+import coop.tidewater.hashgraph.GossipNetwork.Seen;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Sweeps of {@link Network}. Each also proves that the rare things which it is meant to cover did happen. */
+/** Sweeps of {@link GossipNetwork}. Each also proves that the rare things which it is meant to cover did happen. */
 class HostileNetworkTest {
     private static final List<Integer> SMALL_ROSTERS = List.of(4, 4, 4, 7, 7, 5, 6, 10, 3, 2, 1);
     private static final IntUnaryOperator SMALL = seed -> SMALL_ROSTERS.get(seed % SMALL_ROSTERS.size());
@@ -58,7 +58,7 @@ class HostileNetworkTest {
 
     private static Map<Seen, Long> run(int seed, int size, int steps, boolean asksTwin) {
         try {
-            return new Network(seed, size, asksTwin).run(steps).seen;
+            return new GossipNetwork(seed, size, asksTwin).run(steps).seen;
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }

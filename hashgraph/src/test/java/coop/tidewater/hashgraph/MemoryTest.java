@@ -52,7 +52,7 @@ class MemoryTest {
     @Test
     void aPageThatWasForgottenAndMadeAgainFitsItsNeighbours() {
         for (int seed = 0; seed < 12; seed++) {
-            Network network = new Network(seed, 4, false).run(100);
+            GossipNetwork network = new GossipNetwork(seed, 4, false).run(100);
             var memo = new Memo();
             var ahead = new Hashgraph(4, network.rules, memo, Events.TICKETS);
             network.made.forEach(ahead::add);
@@ -67,7 +67,7 @@ class MemoryTest {
     void nodesOnManyThreadsGetTheAnswersThatTheyWouldAlone() throws Exception {
         try (var threads = Executors.newFixedThreadPool(8)) {
             for (int seed = 0; seed < 40; seed++) {
-                Network network = new Network(seed, 7, false).run(60);
+                GossipNetwork network = new GossipNetwork(seed, 7, false).run(60);
                 var memo = new Memo();
                 var nodes = new ArrayList<Callable<Boolean>>();
                 for (int node = 0; node < 8; node++) {
@@ -82,7 +82,7 @@ class MemoryTest {
     }
 
     /** Every answer of a node that is offered everything, again and again, while its floor rises. */
-    private static List<Object> replay(Network network, int seed, Memo memo) {
+    private static List<Object> replay(GossipNetwork network, int seed, Memo memo) {
         var random = new Random(seed);
         var graph = new Hashgraph(network.rosterSize, network.rules, memo, Events.TICKETS);
         var answers = new ArrayList<Object>();

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Plays the small graphs in src/test/resources/graphs. {@link Script} has their grammar. */
+/** Plays the small graphs in src/test/resources/graphs. {@link GraphScript} has their grammar. */
 class ScriptsTest {
     static List<Path> scripts() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("src/test/resources/graphs"))) {
@@ -19,6 +19,6 @@ class ScriptsTest {
     @ParameterizedTest
     @MethodSource("scripts")
     void goesAsWritten(Path file) throws IOException {
-        new Script().play(Files.readString(file));
+        new GraphScript().play(Files.readString(file));
     }
 }

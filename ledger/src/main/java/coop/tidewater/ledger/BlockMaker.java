@@ -1,6 +1,6 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.Rules;
+import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
@@ -93,7 +93,7 @@ final class BlockMaker {
     private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions) {
         state.requirePostsFor(actions);
         BlockHeader last = newest.header();
-        var rules = new Rules(state, genesis.discipline(), last.height() + 1, timeMillis);
+        var rules = new LedgerRules(state, genesis.discipline(), last.height() + 1, timeMillis);
         var entries = new ArrayList<BlockBody.Entry>(actions.size());
         state.prefetch(actions);
         for (Action action : actions) {

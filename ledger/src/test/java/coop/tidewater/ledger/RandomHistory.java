@@ -3,7 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.rules.Rules;
+import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -49,7 +49,7 @@ final class RandomHistory {
         this.random = new Random(seed);
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
-            var rules = new Rules(naive, town.genesis.discipline(), height, town.nowMillis());
+            var rules = new LedgerRules(naive, town.genesis.discipline(), height, town.nowMillis());
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =

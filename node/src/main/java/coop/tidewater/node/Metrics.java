@@ -2,7 +2,7 @@ package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.net.Traffic;
+import coop.tidewater.node.net.PeerTraffic;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Progress;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -88,7 +88,7 @@ record Metrics(PrometheusRegistry registry) {
                 .register(registry);
     }
 
-    private void watchLinks(Traffic traffic) {
+    private void watchLinks(PeerTraffic traffic) {
         counter("commons_peer_sent_bytes_total", "Sent to peers", traffic.sentBytes::doubleValue);
         counter("commons_peer_received_bytes_total", "Received from peers", traffic.receivedBytes::doubleValue);
         counter("commons_peer_received_messages_total", "Received from peers", traffic.receivedMessages::doubleValue);

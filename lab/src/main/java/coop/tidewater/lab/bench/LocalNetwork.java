@@ -59,7 +59,7 @@ final class LocalNetwork implements AutoCloseable {
         boolean losesPower =
                 plan.workload().faults().stream().anyMatch(fault -> fault.effect() instanceof Fault.PowerLoss);
         Path shim = losesPower ? VolatileDisk.buildShim(scratch.path()) : null;
-        List<Address> ports = FreePorts.free(2 * plan.nodes());
+        List<Address> ports = LoopbackPorts.free(2 * plan.nodes());
         List<Address> peerAddresses = ports.subList(0, plan.nodes());
         NetworkFolder folder = new NetworkFolder(scratch.path());
         Founder founder = new Founder(plan);

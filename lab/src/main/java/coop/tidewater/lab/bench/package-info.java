@@ -3,7 +3,7 @@
  *
  * <pre>
  * What to run     BenchPlan, PlanOptions, NodeOptions, Founder, Output
- * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, FreePorts, Scratch, Shell
+ * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, LoopbackPorts, Scratch, Shell
  * Many machines   FleetCommand and its subcommands, Hosts
  * The clients     ClientMachine, NodeAccess, NodeWatch, NodeMeter
  * The faults      Timeline, Saboteur, Part, Departures, OperatorClients

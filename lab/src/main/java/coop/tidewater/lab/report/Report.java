@@ -22,7 +22,7 @@ public record Report(
         long refusedForQuota,
         Percentiles waitMs,
         List<Phase> phases,
- @JsonProperty("p99_ms_by_second") List<Double> p99MsBySecond,
+        @JsonProperty("p99_ms_by_second") List<Double> p99MsBySecond,
         Percentiles healthyEntryWaitMs,
         Percentiles sparedEntryWaitMs,
         @JsonProperty("worst_coop_p99_ms") double worstCoopP99Ms,

@@ -15,7 +15,9 @@ public final class ReportJson {
     private static final int DECIMAL_PLACES = 3;
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .addModule(new SimpleModule().addSerializer(double.class, new Measurement()).addSerializer(Double.class, new Measurement()))
+            .addModule(new SimpleModule()
+                    .addSerializer(double.class, new Measurement())
+                    .addSerializer(Double.class, new Measurement()))
             .build();
 
     private static final class Measurement extends ValueSerializer<Double> {

@@ -56,7 +56,7 @@ public final class Reporter {
                         .mapToObj(this::phase)
                         .toList(),
                 tally.bySecond().stream().map(second -> second.millisAt(99)).toList(),
- Percentiles.of(tally.healthyEntry()),
+                Percentiles.of(tally.healthyEntry()),
                 Percentiles.of(tally.sparedEntry()),
                 tally.worstCoopP99Millis(),
                 Percentiles.of(reads),

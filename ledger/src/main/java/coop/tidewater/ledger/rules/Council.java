@@ -49,11 +49,11 @@ final class Council {
         records.setGovernance(change.apply(governance()));
     }
 
-    Outcome asOperator(Actor signer, Function<Integer, Outcome> act) {
+    Outcome asOperator(ActingAccount signer, Function<Integer, Outcome> act) {
         return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
     }
 
-    Outcome setPublicAddress(int seat, Actor operator, String address) {
+    Outcome setPublicAddress(int seat, ActingAccount operator, String address) {
         change(governance -> governance.withOperator(new Governance.Operator(seat, operator.number(), address)));
         return Outcome.DONE;
     }

@@ -29,7 +29,7 @@ final class Meter {
         return records.numberPages().get(number).orElseThrow();
     }
 
-    void useNumber(Actor signer, long number, boolean mayAddPage) {
+    void useNumber(ActingAccount signer, long number, boolean mayAddPage) {
         var pages = new UsedNumbers.Pages() {
             @Override
             public NumberPage get(long page) {

@@ -22,7 +22,7 @@ final class PayRuns {
         this.meter = meter;
     }
 
-    Verdict pay(Actor payer, Operation.PayBatch batch) {
+    Verdict pay(ActingAccount payer, Operation.PayBatch batch) {
         Optional<RunRecord.Place> place =
                 RunRecord.search(payer.number(), batch.run().name(), runs::get);
         Optional<RunRecord> known = place.flatMap(RunRecord.Place::run);
@@ -44,7 +44,7 @@ final class PayRuns {
         return Verdict.DONE;
     }
 
-    private Verdict check(Actor payer, RunRecord run, Operation.PayBatch batch) {
+    private Verdict check(ActingAccount payer, RunRecord run, Operation.PayBatch batch) {
         if (!run.id().equals(batch.run())) {
             return Verdict.RUN_DIFFERS;
         }

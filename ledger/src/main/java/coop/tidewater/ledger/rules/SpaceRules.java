@@ -26,7 +26,7 @@ final class SpaceRules {
         this.timeMillis = timeMillis;
     }
 
-    Outcome create(Actor founder, String name, boolean open) {
+    Outcome create(ActingAccount founder, String name, boolean open) {
         if (isInTooManySpaces(founder)) {
             return Outcome.of(Verdict.TOO_MANY_SPACES);
         }
@@ -36,7 +36,7 @@ final class SpaceRules {
         return Outcome.creating(space);
     }
 
-    Verdict invite(Actor host, long space, long guest) {
+    Verdict invite(ActingAccount host, long space, long guest) {
         Optional<Account> account = accounts.get(guest);
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -56,7 +56,7 @@ final class SpaceRules {
         return changeRole(host, guest, space, Optional.of(Role.INVITED));
     }
 
-    Verdict join(Actor member, long space) {
+    Verdict join(ActingAccount member, long space) {
         Optional<Space> found = spaces.get(space);
         if (found.isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -73,7 +73,7 @@ final class SpaceRules {
         return changeRole(member, member.number(), space, Optional.of(Role.MEMBER));
     }
 
-    Verdict leave(Actor member, long space) {
+    Verdict leave(ActingAccount member, long space) {
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
         }
@@ -83,7 +83,7 @@ final class SpaceRules {
         return changeRole(member, member.number(), space, Optional.empty());
     }
 
-    Verdict setRole(Actor admin, long space, long member, Role role) {
+    Verdict setRole(ActingAccount admin, long space, long member, Role role) {
         Optional<Account> account = accounts.get(member);
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -100,7 +100,7 @@ final class SpaceRules {
         return changeRole(admin, member, space, Optional.of(role));
     }
 
-    Outcome publish(Actor author, long space, byte[] body) {
+    Outcome publish(ActingAccount author, long space, byte[] body) {
         Optional<Space> found = spaces.get(space);
         if (found.isEmpty()) {
             return Outcome.of(Verdict.NO_SUCH_SPACE);
@@ -114,7 +114,7 @@ final class SpaceRules {
         return Outcome.creating(number);
     }
 
-    Verdict erase(Actor author, long number) {
+    Verdict erase(ActingAccount author, long number) {
         Optional<Post> post = posts.get(number);
         if (post.isEmpty()) {
             return Verdict.NO_SUCH_POST;
@@ -133,7 +133,7 @@ final class SpaceRules {
      * The one place where a role changes, so the space's counts and the memory that is charged always agree with the
      * accounts. A member answers for their own roles, and a host for an invitation.
      */
-    private Verdict changeRole(Actor signer, long member, long space, Optional<Role> role) {
+    private Verdict changeRole(ActingAccount signer, long member, long space, Optional<Role> role) {
         Account account = accounts.get(member).orElseThrow();
         Space before = spaces.get(space).orElseThrow();
         Space after = before.withRoleChange(account.roleIn(space), role);
@@ -150,11 +150,11 @@ final class SpaceRules {
         return Verdict.DONE;
     }
 
-    private static boolean holds(Actor signer, long space, Role role) {
+    private static boolean holds(ActingAccount signer, long space, Role role) {
         return signer.account().roleIn(space).equals(Optional.of(role));
     }
 
-    private static boolean isInTooManySpaces(Actor signer) {
+    private static boolean isInTooManySpaces(ActingAccount signer) {
         return signer.account().roles().spaceCount() >= Roles.MAX_SPACES;
     }
 }

@@ -43,7 +43,7 @@ final class ExplorerApi {
     void statement(Caller caller, long account, Target target, Consumer<FullHttpResponse> reply) {
         long after = target.parameter("after", 0);
         long through = target.parameter("through", newestPosition());
-        caller.run(scheduler, () -> attempt(() -> new Statement(ledger, account).page(after, through)), reply);
+        caller.run(scheduler, () -> attempt(() -> new StatementPage(ledger, account).page(after, through)), reply);
     }
 
     void graph(Caller caller, Target target, Consumer<FullHttpResponse> reply) {

@@ -7,7 +7,7 @@
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions        ActionValidator, Desk
  * Reads         Reads, HeldReads, Pages
- * Onlookers     ExplorerApi,  Statement, Feed, GraphPicture, OpenBlock
+ * Onlookers     ExplorerApi,  StatementPage, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */

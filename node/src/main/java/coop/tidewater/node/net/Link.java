@@ -48,7 +48,7 @@ final class Link extends ByteToMessageDecoder {
     private final Mesh mesh;
     private final Channel channel;
     private final Hash network;
-    private final Traffic traffic;
+    private final PeerTraffic traffic;
     private final AtomicInteger unhandledBytes = new AtomicInteger();
     private @Nullable PublicKey key;
     private int peer = -1;
@@ -56,7 +56,7 @@ final class Link extends ByteToMessageDecoder {
     private int unansweredRequests;
     private @Nullable Throwable failure;
 
-    Link(Mesh mesh, Channel channel, Hash network, Traffic traffic) {
+    Link(Mesh mesh, Channel channel, Hash network, PeerTraffic traffic) {
         this.mesh = mesh;
         this.channel = channel;
         this.network = network;

@@ -98,7 +98,7 @@ public final class Mesh implements AutoCloseable {
     private final PublicKey ownKey;
     private final Hash network;
     private final Listener listener;
-    private final Traffic traffic = new Traffic();
+    private final PeerTraffic traffic = new PeerTraffic();
     private final LongFrames longFrames = new LongFrames();
     private final PinnedTls tls;
     private final Gathering gathering = new Gathering(Duration.ZERO);
@@ -187,7 +187,7 @@ public final class Mesh implements AutoCloseable {
         execute(() -> adopt(next));
     }
 
-    public Traffic traffic() {
+    public PeerTraffic traffic() {
         return traffic;
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what passes over all of a node's links. Bytes are counted encrypted, as they go on the wire. */
 @Sharable
-public final class Traffic extends ChannelDuplexHandler {
+public final class PeerTraffic extends ChannelDuplexHandler {
     public final LongAdder sentBytes = new LongAdder();
     public final LongAdder receivedBytes = new LongAdder();
     public final LongAdder receivedMessages = new LongAdder();

@@ -3,4 +3,4 @@ package coop.tidewater.ledger.rules;
 import coop.tidewater.protocol.state.Account;
 
 /** The account that an action acts for, as it was just before. */
-record Actor(long number, Account account) {}
+record ActingAccount(long number, Account account) {}

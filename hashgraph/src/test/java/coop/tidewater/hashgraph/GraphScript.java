@@ -24,21 +24,21 @@ import java.util.Map;
  * orders 1: a0 b0                        in any order
  * </pre>
  */
-final class Script {
+final class GraphScript {
     final Map<String, Event> events = new LinkedHashMap<>();
     final Map<Long, OrderedRound> ordered = new HashMap<>();
     Hashgraph graph;
     private long clockMillis;
 
-    Script(long startMillis) {
+    GraphScript(long startMillis) {
         clockMillis = startMillis;
     }
 
-    Script() {
+    GraphScript() {
         this(0);
     }
 
-    Script play(String text) {
+    GraphScript play(String text) {
         for (String line : text.lines().toList()) {
             String[] sides = line.replaceAll("#.*", "").replace(':', ' ').split("=>", -1);
             if (sides[0].isBlank()) {

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RulesTest {
+class LedgerRulesTest {
     private final Town town = new Town();
     private final Ledger ledger = town.open();
 

@@ -15,14 +15,14 @@ import tools.jackson.databind.JsonNode;
  * One page of an account's actions, found by reading blocks backward. An index by account would be quicker, but every
  * node would pay for it with every action.
  */
-final class Statement {
+final class StatementPage {
     private final Ledger ledger;
     private final long account;
     private final List<JsonNode> entries = new ArrayList<>();
     private int blocksRead;
     private long bytesRead;
 
-    Statement(Ledger ledger, long account) {
+    StatementPage(Ledger ledger, long account) {
         this.ledger = ledger;
         this.account = account;
     }

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Free ports on loopback, from below the range of outgoing connections: none of those can take a killed node's port. */
-final class FreePorts {
+final class LoopbackPorts {
     private static final int FIRST = 12_000;
     private static final int COUNT = 20_000;
     private static final int LANE = 2_000;
 
-    private FreePorts() {}
+    private LoopbackPorts() {}
 
     static List<Address> free(int wanted) throws IOException {
         List<Address> addresses = new ArrayList<>();

@@ -21,7 +21,7 @@ import java.util.Optional;
  * The co-ops' rules, for one block: its actions in order, then its evidence, then {@link #close}. They depend on nothing
  * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
  */
-public final class Rules {
+public final class LedgerRules {
     private final Records records;
     private final Records.Array<Account> accounts;
     private final long timeMillis;
@@ -32,7 +32,7 @@ public final class Rules {
     private final Council council;
     private final Court court;
 
-    public Rules(Records records, Genesis.Discipline discipline, long height, long timeMillis) {
+    public LedgerRules(Records records, Genesis.Discipline discipline, long height, long timeMillis) {
         this.records = records;
         this.accounts = records.accounts();
         this.timeMillis = timeMillis;
@@ -56,7 +56,7 @@ public final class Rules {
         if (Standing.of(action, account, timeMillis) != Standing.OPEN) {
             return Optional.empty();
         }
-        var signer = new Actor(action.signer(), account.orElseThrow().account());
+        var signer = new ActingAccount(action.signer(), account.orElseThrow().account());
         Charge charge = meter.chargeFor(action, signer.account());
         Optional<Quota> allowance = charge.allowance();
         if (allowance.isEmpty()) {
@@ -73,7 +73,7 @@ public final class Rules {
         return court.rule();
     }
 
-    private Outcome perform(Actor signer, Operation operation) {
+    private Outcome perform(ActingAccount signer, Operation operation) {
         return switch (operation) {
             case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
             case Operation.PayBatch batch -> Outcome.of(payRuns.pay(signer, batch));
@@ -103,7 +103,7 @@ public final class Rules {
         };
     }
 
-    private Verdict transfer(Actor payer, long recipient, long amount) {
+    private Verdict transfer(ActingAccount payer, long recipient, long amount) {
         if (accounts.get(recipient).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
@@ -116,7 +116,7 @@ public final class Rules {
         return Verdict.DONE;
     }
 
-    private Outcome enrol(Actor steward, PublicKey key) {
+    private Outcome enrol(ActingAccount steward, PublicKey key) {
         if (!steward.account().steward()) {
             return Outcome.of(Verdict.NOT_A_STEWARD);
         }
@@ -130,7 +130,7 @@ public final class Rules {
         return Outcome.creating(meter.open(Account.steward(key, coop, 0)));
     }
 
-    private Verdict rotateKey(Actor signer, PublicKey key) {
+    private Verdict rotateKey(ActingAccount signer, PublicKey key) {
         if (records.governance().seatOperatedBy(signer.number()).isPresent()) {
             return Verdict.KEY_HELD_BY_ROSTER;
         }

@@ -26,7 +26,7 @@ import java.util.TreeMap;
  *
  * <p>Half of the nodes decide early. It checks that all nodes order alike and, if asked, that each answer of each node is the {@link Twin}'s.
  */
-final class Network {
+final class GossipNetwork {
     enum Seen {
         ORDERED_ROUND,
         ROUND_ORDERED_AFTER_A_JUMP,
@@ -63,7 +63,7 @@ final class Network {
     private final int syncsPerEvent;
     private final double lying;
 
-    Network(long seed, int rosterSize, boolean asksTwin) {
+    GossipNetwork(long seed, int rosterSize, boolean asksTwin) {
         this.random = new Random(seed * 7919);
         this.ticketDice = new Random(~seed * 7919);
         this.ticketShare = ticketDice.nextDouble();
@@ -90,7 +90,7 @@ final class Network {
     }
 
     /** Runs for a while, and then on until it has ordered some rounds: no liar may stop it for good. */
-    Network run(int stepsPerCreator) {
+    GossipNetwork run(int stepsPerCreator) {
         for (int step = 0; step < stepsPerCreator * rosterSize || agreed.size() < MIN_ROUNDS; step++) {
             assertTrue(step < STUCK_STEPS_PER_CREATOR * rosterSize, "the network is stuck");
             if (random.nextInt(12 * rosterSize) == 0) {
