@@ -142,6 +142,7 @@ class OperatorsTest {
     }
 
     private void removeTwoFounders() throws IOException, InterruptedException {
+        prepareARun();
         enact("remove 0", 1, 2, 3, 4, 5);
         enact("remove 1", 2, 3, 4, 5);
         terminal.fails("coop1", "roster remove 2 --as operator");
@@ -155,7 +156,8 @@ class OperatorsTest {
         stop(1);
     }
 
-    private void payARunWithTheRemovedNodesListedFirst() throws IOException {
+    /** A co-op that has lost its seat enrols nobody, so this comes first. */
+    private void prepareARun() throws IOException {
         succeeds("coop0", "key new carol");
         String carol = Pattern.compile("\\d+-\\d\\d")
                 .matcher(succeeds("coop0", "enrol carol --as steward"))
@@ -164,6 +166,9 @@ class OperatorsTest {
                 .orElseThrow()
                 .group();
         Files.writeString(folder.resolve("run.csv"), "Account,Credits\n" + (carol + ",1\n").repeat(500));
+    }
+
+    private void payARunWithTheRemovedNodesListedFirst() {
         assertThat(succeeds("coop0", "pay @run.csv --as steward")).contains("500 of 500 rows done");
     }
 
