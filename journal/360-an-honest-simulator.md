@@ -85,4 +85,9 @@ The peak at 300 nodes takes three to four minutes on eight cores. A profile is f
 Those that ended kept every promise and gave nothing up. The last two were stopped without a verdict, with a million actions open and the rounds nearly still: `hoard` made four
 rounds in 40 s, and `weak-uplink` one in 8 s. The weak node is needed, since a third are down, and its clients' answers alone are more than its link carries ([361](361-limits-and-stages.md) changed how they queue).
 
+**Why `hoard` collapses** is the protocol, and not the processor: that only supplies the first slow round. With the mechanisms merged (`22590fb`), `weak-uplink` held at 300 nodes, at about a round a second, and `hoard` still
+collapsed. At 100 nodes and a twentieth of the load it does so too, if half the nodes pause for 3 s as the hoarding begins: five rounds in 17 s. In a stuck round every suspect's tip is chosen, all nodes must then pull the
+hoarders' private chains, and that makes the next round stuck as well. Two throwaway changes, one run each: calling a round stuck only at three times the last one's length gained nothing;
+withholding that pardon for up to 20 s after a long round let the rounds recover within 9 s.
+
 On this commit `crashes` is further from the real 2,800 / 7,800 than the table says. It has a new admission path and other draws, so it is neither the same replica nor the same run.
