@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ForkJoinTask;
 
 /** Turns rounds into blocks, one after the other, and holds each until it is certified. */
 final class BlockMaker {
@@ -108,8 +109,12 @@ final class BlockMaker {
         var body = new BlockBody(convicting, entries, rules.close());
         Roster nextRoster = state.governance().roster();
 
+        // The two trees have nothing in common. If no other thread has taken this up by then, join does it here.
+        ForkJoinTask<Outcomes> hashing =
+                ForkJoinTask.adapt(() -> new Outcomes(body.leaves())).fork();
         byte[] bodyBytes = body.bytes();
-        var outcomes = new Outcomes(body.leaves());
+        Hash stateRoot = state.seal();
+        Outcomes outcomes = hashing.join();
         var header = new BlockHeader(
                 last.height() + 1,
                 last.nextEpoch(),
@@ -120,7 +125,7 @@ final class BlockMaker {
                 last.hash(genesis.hash()),
                 outcomes.root(),
                 BlockBody.hashOf(bodyBytes),
-                state.seal(),
+                stateRoot,
                 eventsHash,
                 nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
         newest = new Applied(header, nextRoster);

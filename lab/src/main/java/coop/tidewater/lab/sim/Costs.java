@@ -64,6 +64,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
     private static final double BLS_CHECK = 1_100;
     private static final double BLS_ADDITION = 21;
 
+    /** What applying one payment of a batch takes, against an action: 3.1 and 7.6 µs in {@code LedgerBenchmark}. */
+    private static final double PAYMENT_SHARE = 0.4;
+
     Costs(long syncMicros, double applyMicrosPerItem) {
         this(syncMicros, applyMicrosPerItem, Noise.NONE);
     }
@@ -85,8 +88,8 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
         return Noise.around(syncMicros, random);
     }
 
-    double applying(long items) {
-        return BLOCK + items * applyMicrosPerItem;
+    double applying(long items, long payments) {
+        return BLOCK + (items + PAYMENT_SHARE * payments) * applyMicrosPerItem;
     }
 
     /** A manifest stands for comparing the disk with it, and for loading the state at the end. */

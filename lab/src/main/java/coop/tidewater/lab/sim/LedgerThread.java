@@ -36,11 +36,11 @@ final class LedgerThread {
         long items = round.events().stream()
                 .mapToLong(event -> event.payload().count())
                 .sum();
-        writer.run(rank, costs.applying(items + payments), storing(items + payments, then));
+        writer.run(rank, costs.applying(items, payments), storing(items + payments, then));
     }
 
-    void replay(long actions, Runnable then) {
-        run(costs.applying(actions) + actions * Costs.ACTION_PARSING, storing(actions, then));
+    void replay(long actions, long payments, Runnable then) {
+        run(costs.applying(actions, payments) + actions * Costs.ACTION_PARSING, storing(actions + payments, then));
     }
 
     private Runnable storing(long actions, Runnable then) {

@@ -10,6 +10,7 @@ import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
@@ -311,7 +312,11 @@ final class SimulatedNode implements Effects, Port.Listener {
     @Override
     public void replay(Block block) {
         signatures.forgetBelow(block.header());
-        ledgerThread.replay(block.header().actionCount(), () -> restorer.extend(() -> applied(ledger.replay(block))));
+        int actions = BlockBody.of(block).entries().size();
+        ledgerThread.replay(
+                actions,
+                block.header().actionCount() - actions,
+                () -> restorer.extend(() -> applied(ledger.replay(block))));
     }
 
     private void applied(NodeLedger.Head head) {

@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * One of the state's arrays, wholly in memory. The writer sees three layers: the records that the open block has
@@ -29,6 +31,8 @@ import java.util.function.IntToLongFunction;
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int USUAL_RECORD_BYTES = 96;
     private static final int LONG_RECORD_BYTES = 256;
+    /** A block that changes more is encoded and hashed in slices, side by side, so that idle processors shorten the wait for its root. */
+    private static final int SLICE_RECORDS = 2048;
 
     private final Table table;
     private final Function<Decoder, T> decode;
@@ -80,6 +84,14 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         touched.put(Objects.checkIndex(number, count), record);
     }
 
+    /** One look-up instead of three, which is most of what a payment in a batch costs the rules. */
+    @Override
+    public void change(long number, UnaryOperator<T> change) {
+        touched.compute(
+                Objects.checkIndex(number, count),
+                (_, changed) -> change.apply(changed == null ? untouched(number) : changed));
+    }
+
     @Override
     public long add(T record) {
         touched.put(count, record);
@@ -88,15 +100,31 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     /** Closes the open block. */
     StateSummary.Extent seal() {
-        var changes = new Run.Builder(table, touched.size(), USUAL_RECORD_BYTES);
-        for (long number :
-                touched.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
-            changes.add(number, Objects.requireNonNull(touched.get(number))::encode);
-        }
+        long[] numbers =
+                touched.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+        List<Slice> slices = IntStream.range(0, Math.max(1, Math.ceilDiv(numbers.length, SLICE_RECORDS)))
+                .parallel()
+                .mapToObj(slice -> slice(numbers, slice * SLICE_RECORDS))
+                .toList();
         touched = HashMap.newHashMap(touched.size());
         read = HashMap.newHashMap(read.size());
-        uncertifiedNewestFirst.addFirst(changes.build());
-        return new StateSummary.Extent(count, tree.apply(Nodes.hashing(uncertifiedNewestFirst.getFirst())));
+        uncertifiedNewestFirst.addFirst(
+                Run.joining(slices.stream().map(Slice::records).toList()));
+        return new StateSummary.Extent(
+                count,
+                tree.apply(Nodes.joining(slices.stream().map(Slice::leaves).toList())));
+    }
+
+    private record Slice(Run records, Nodes leaves) {}
+
+    private Slice slice(long[] numbers, int from) {
+        int to = Math.min(numbers.length, from + SLICE_RECORDS);
+        var changes = new Run.Builder(table, to - from, USUAL_RECORD_BYTES);
+        for (int i = from; i < to; i++) {
+            changes.add(numbers[i], Objects.requireNonNull(touched.get(numbers[i]))::encode);
+        }
+        Run records = changes.build();
+        return new Slice(records, Nodes.hashing(records));
     }
 
     /** Shows readers the oldest uncertified block, and gives the records that it changed. */

@@ -34,6 +34,7 @@ import java.util.Queue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -159,9 +160,16 @@ public final class State implements Records {
     /** Changes nothing, but makes these actions quicker to apply. */
     public void prefetch(List<Action> actions) {
         accounts.prefetch(actions.size(), i -> actions.get(i).signer());
-        accounts.prefetch(
-                actions.size(),
-                i -> actions.get(i).operation() instanceof Operation.Transfer transfer ? transfer.recipient() : 0);
+        long[] recipients = actions.stream().mapMultiToLong(State::recipientsOf).toArray();
+        accounts.prefetch(recipients.length, i -> recipients[i]);
+    }
+
+    private static void recipientsOf(Action action, LongConsumer recipients) {
+        switch (action.operation()) {
+            case Operation.Transfer transfer -> recipients.accept(transfer.recipient());
+            case Operation.PayBatch batch -> batch.rows().forEach(row -> recipients.accept(row.recipient()));
+            default -> {}
+        }
     }
 
     /** Closes the open block, and gives its state root. */

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.store;
 
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -35,6 +36,20 @@ public final class Run {
         var run = new Builder(table);
         records.forEach(run::add);
         return run.build();
+    }
+
+    /** Runs of one table, each with higher keys than the one before, as one. */
+    public static Run joining(List<Run> parts) {
+        var whole = new Builder(
+                parts.getFirst().table, parts.stream().mapToInt(Run::size).sum(), 0);
+        for (Run part : parts) {
+            for (int i = 0; i < part.size(); i++) {
+                whole.keys[whole.size] = part.keys[i];
+                whole.ends[whole.size++] = whole.values.size() + part.ends[i];
+            }
+            whole.values.raw(part.values);
+        }
+        return whole.build();
     }
 
     public Table table() {

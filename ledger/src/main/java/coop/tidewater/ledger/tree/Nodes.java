@@ -37,7 +37,7 @@ public final class Nodes {
     }
 
     /** Parts of one level, given from left to right, as one. */
-    static Nodes joining(List<Nodes> parts) {
+    public static Nodes joining(List<Nodes> parts) {
         var whole = new Nodes(
                 parts.stream().flatMapToInt(part -> Arrays.stream(part.indexes)).toArray());
         var hashes = ByteBuffer.wrap(whole.hashes);
