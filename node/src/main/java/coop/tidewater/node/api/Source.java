@@ -1,8 +1,8 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.node.net.AddressPrefix;
 import coop.tidewater.replica.host.FairShare;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,8 +14,6 @@ import java.util.concurrent.TimeUnit;
  * elsewhere or from behind the same address. Only the I/O thread uses it.
  */
 final class Source {
-    private static final int IPV4_PREFIX_BITS = 24;
-    private static final int IPV6_PREFIX_BITS = 56;
     private static final double EARNINGS_MEMORY_MILLIS = 60_000;
     private static final long ORIGIN_NANOS = System.nanoTime();
 
@@ -81,13 +79,9 @@ final class Source {
     private final Earnings earnings = new Earnings();
 
     Source(Home home) {
-        byte[] bytes = home.address.getAddress();
-        ByteBuffer bits = ByteBuffer.wrap(bytes);
         this.home = home;
         this.address = FairShare.equal(home.address);
-        this.prefix = bytes.length == Integer.BYTES
-                ? FairShare.equal(bits.getInt() >>> (Integer.SIZE - IPV4_PREFIX_BITS))
-                : FairShare.equal(bits.getLong() >>> (Long.SIZE - IPV6_PREFIX_BITS));
+        this.prefix = FairShare.equal(AddressPrefix.of(home.address));
     }
 
     List<FairShare> path() {

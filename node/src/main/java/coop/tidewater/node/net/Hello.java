@@ -9,6 +9,9 @@ import java.net.ProtocolException;
 final class Hello {
     static final int VERSION = 4;
 
+    /** With room for what a later version may add. */
+    static final int MAX_BYTES = 1 << 10;
+
     private Hello() {}
 
     static void encode(Hash network, Encoder out) {

@@ -121,7 +121,7 @@ final class Link extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         while (failure == null && in.readableBytes() >= Integer.BYTES) {
             int length = in.getInt(in.readerIndex());
-            if (length < 0 || length > (unansweredRequests > 0 ? LongFrames.MAX_BYTES : MAX_FRAME_BYTES)) {
+            if (length < 0 || length > maxFrameBytes()) {
                 reject(new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes is too long"));
             } else if (in.readableBytes() < Integer.BYTES + length) {
                 mesh.longFrames().arriving(this, length);
@@ -136,6 +136,14 @@ final class Link extends ByteToMessageDecoder {
         if (failure != null) {
             in.skipBytes(in.readableBytes());
         }
+    }
+
+    /** A key has only one link, but any number of connections that have yet to say hello. */
+    private int maxFrameBytes() {
+        if (peer < 0 && !isGuide) {
+            return Hello.MAX_BYTES;
+        }
+        return unansweredRequests > 0 ? LongFrames.MAX_BYTES : MAX_FRAME_BYTES;
     }
 
     private void receive(byte[] frame) {

@@ -3,6 +3,7 @@ package coop.tidewater.node.net;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
@@ -13,6 +14,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import io.netty.bootstrap.Bootstrap;
@@ -36,6 +38,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.spi.SelectorProvider;
@@ -47,7 +50,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -65,12 +67,13 @@ public final class Mesh implements AutoCloseable {
 
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 15_000;
-    /** Callers that have not yet proved a key, beyond one for each seat. One more pushes the oldest out. */
+    /** Callers that have not yet proved a key, beyond one for each seat. */
     private static final int MAX_SPARE_STRANGERS = 256;
     /** How long a node that has lost its seat keeps its links, so that it can learn of that. */
     private static final int FAREWELL_MILLIS = 5_000;
 
     private static final int COMPLAINT_INTERVAL_SECONDS = 10;
+    private static final int LINES_PER_SEAT = 4;
 
     /** Three milliseconds at 300 nodes, which get four messages in each. A small network's hops are too short to spare any. */
     private static final Duration GATHERING_PER_SEAT = Duration.ofNanos(10_000);
@@ -116,10 +119,12 @@ public final class Mesh implements AutoCloseable {
 
     private final Queue<Posting> postings = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Link> links = new HashMap<>();
-    private final SequencedSet<Link> strangers = new LinkedHashSet<>();
+    private final Strangers strangers = new Strangers();
+    private final TokenBucket logLines = new TokenBucket();
     private Roster roster;
     private volatile Map<PublicKey, Integer> idsByKey = Map.of();
-    private long nextComplaintNanos = System.nanoTime();
+    private final long startNanos = System.nanoTime();
+    private long nextComplaintNanos = startNanos;
 
     public Mesh(NodeConfig config, SigningKey key, Hash network, Roster roster, Listener listener) {
         this.config = config;
@@ -270,8 +275,8 @@ public final class Mesh implements AutoCloseable {
         var link = new Link(this, channel, network, traffic);
         var silence = new IdleStateHandler(Link.SILENCE_MILLIS, Link.HEARTBEAT_MILLIS, 0, MILLISECONDS);
         channel.pipeline().addLast(traffic, silence, encryption, link);
-        if (!isDialing && strangers.add(link) && strangers.size() > roster.size() + MAX_SPARE_STRANGERS) {
-            strangers.removeFirst().close(new IOException("too many callers are waiting"));
+        if (!isDialing && channel.remoteAddress() instanceof InetSocketAddress caller) {
+            strangers.add(link, caller.getAddress(), roster.size() + MAX_SPARE_STRANGERS);
         }
     }
 
@@ -303,7 +308,7 @@ public final class Mesh implements AutoCloseable {
         bearings.countPeers(links.size());
         traffic.linksOpened.increment();
         dialer.succeeded(link.peer());
-        LOG.log(INFO, "linked to node " + link.peer());
+        note("linked to node " + link.peer());
         listener.connected(link.peer(), key);
     }
 
@@ -314,7 +319,7 @@ public final class Mesh implements AutoCloseable {
             return;
         }
         if (links.remove(link.peer(), link)) {
-            LOG.log(INFO, "lost the link to node " + link.peer() + ": " + failure.getMessage());
+            note("lost the link to node " + link.peer() + ": " + failure.getMessage());
             bearings.countPeers(links.size());
             listener.disconnected(link.peer());
             dialer.consider(link.peer());
@@ -333,6 +338,13 @@ public final class Mesh implements AutoCloseable {
             cause = cause.getCause();
         }
         return cause;
+    }
+
+    /** A peer can call and hang up without end. The log has room for every link to go and come back, and then a line a second. */
+    private void note(String news) {
+        if (logLines.take(1, NANOSECONDS.toMillis(System.nanoTime() - startNanos), 1, LINES_PER_SEAT * roster.size())) {
+            LOG.log(INFO, news);
+        }
     }
 
     /** Outsiders can cause these, so they must not be able to fill the disk with them. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.FreePorts;
+import coop.tidewater.node.api.RawClient;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
@@ -22,6 +23,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -34,7 +36,9 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +170,58 @@ class MeshTest {
             assertThat(List.of(zero.next(), zero.next())).containsExactly("linked 1", "lost 1");
         }
         assertThat(zero.mesh.traffic().malformedMessages.sum()).isEqualTo(2);
+    }
+
+    @Test
+    void aCallerMayNotBeginALongFrameBeforeItsHello() throws Exception {
+        zero.start(both);
+        awaitHangUp(callAsOne(new byte[] {0, 0x40, 0, 0}));
+        assertThat(zero.mesh.traffic().malformedMessages.sum())
+                .as("not for silence")
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aFloodOfCallersPushesOutItsOwnAndNotAPeer() throws Exception {
+        zero.start(both);
+        InetSocketAddress address = zero.address.resolve();
+        var flood = new ArrayList<RawClient>();
+        try (RawClient peer = RawClient.from(0, 0, address)) {
+            for (int call = 0; call < 300; call++) {
+                flood.add(RawClient.from(1, call % 200, address));
+            }
+            awaitHangUp(flood.getFirst().socket());
+
+            var tls = new PinnedTls(one.keys.nodeKey(), _ -> true).context().getSocketFactory();
+            tls.createSocket(peer.socket(), zero.address.host(), zero.address.port(), true)
+                    .getOutputStream()
+                    .write(hello());
+            assertThat(zero.next()).isEqualTo("linked 1");
+        } finally {
+            for (RawClient caller : flood) {
+                caller.close();
+            }
+        }
+    }
+
+    @Test
+    void aPeerThatKeepsCallingDoesNotFillTheLog() throws Exception {
+        var lines = new AtomicInteger();
+        Logger log = Logger.getLogger(Mesh.class.getName());
+        log.setFilter(_ -> lines.incrementAndGet() > 0);
+        long startNanos = System.nanoTime();
+        try {
+            zero.start(both);
+            for (int call = 0; call < 30; call++) {
+                try (Socket _ = callAsOne(hello())) {
+                    assertThat(zero.next()).isEqualTo("linked 1");
+                }
+                assertThat(zero.next()).isEqualTo("lost 1");
+            }
+        } finally {
+            log.setFilter(null);
+        }
+        assertThat((double) lines.get()).isBetween(1.0, 12 + (System.nanoTime() - startNanos) / 1e9);
     }
 
     /** Each was asked for a block, and begins the longest that it may. Together they could fill any heap. */
