@@ -93,12 +93,13 @@ function newDevice(browser: Browser, node: StandIn): Promise<BrowserContext> {
   return browser.newContext({ storageState: { cookies: [], origins: [{ origin: node.url, localStorage }] } });
 }
 
-/** Milliseconds from the start of the navigation until the balance is in the document. */
+/** Milliseconds from the start of the navigation until the balance has been painted. */
 async function visit(device: BrowserContext, node: StandIn, stayMillis = 2_000): Promise<number> {
   node.advance();
   const page = await device.newPage();
   await page.addInitScript(`window.shown = new Promise((done) => new MutationObserver(() =>
-    document.querySelector("[data-testid=balance]")?.textContent.includes("credits") && done(performance.now())
+    document.querySelector("[data-testid=balance]")?.textContent.includes("credits") &&
+    requestAnimationFrame(() => setTimeout(() => done(performance.now())))
   ).observe(document, { subtree: true, childList: true, characterData: true }))`);
   const control = await device.newCDPSession(page);
   await control.send("Emulation.setCPUThrottlingRate", { rate: SLOWDOWN });

@@ -1,7 +1,7 @@
 /** The few pieces that every view is made of. */
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren, JSX } from "preact";
-import { useEffect, useId, useRef } from "preact/hooks";
+import { useEffect, useId, useLayoutEffect, useRef } from "preact/hooks";
 import { type AnyEntry, type Client, pause } from "../src/index.ts";
 import { complaint } from "./words.ts";
 
@@ -26,7 +26,8 @@ export function useEvery(
   restartOn: unknown[] = [],
   steadyMillis = 0,
 ): void {
-  useEffect(() => {
+  // Before the first paint, so that the request is on its way while the browser lays the page out.
+  useLayoutEffect(() => {
     let isShown = true;
     (async () => {
       for (let lookedAt = -Infinity; isShown; await pause(millis)) {

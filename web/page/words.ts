@@ -19,8 +19,12 @@ export const credits = (amount: bigint) => counted(amount, "credit");
 export const hostOf = (node: string) => new URL(node).host;
 export const sentence = (words: string) => `${words.charAt(0).toUpperCase()}${words.slice(1).replace(/\.$/, "")}.`;
 
-export const when = (millis: bigint) =>
-  new Date(Number(millis)).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+/** As in "05 Jan 2027, 14:03", in the device's time zone. Like `figure`, it keeps clear of Intl. */
+export function when(millis: bigint): string {
+  const date = new Date(Number(millis));
+  const [, month, day, year] = date.toDateString().split(" ");
+  return year ? `${day} ${month} ${year}, ${date.toTimeString().slice(0, 5)}` : "a time beyond the calendar";
+}
 
 export function span(millis: number): string {
   const units = { day: 86_400_000, hour: 3_600_000, minute: 60_000 };

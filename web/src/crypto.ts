@@ -96,7 +96,7 @@ const { Fp, Fp2 } = fields;
 
 /** For a program that signs and checks only a few times: @noble's tables of multiples cost it more than they save. */
 export function favourQuickStart(): void {
-  for (const base of [ed25519.Point.BASE, G2.Point.BASE]) base.precompute(1);
+  for (const base of [ed25519.Point.BASE, bls12_381.G1.Point.BASE, G2.Point.BASE]) base.precompute(1);
 }
 
 /** The half of a block key that its 96 bytes leave out, by that key in hexadecimal. */

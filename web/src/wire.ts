@@ -18,6 +18,11 @@ export class Reader {
     return this.bytes.length - this.#offset;
   }
 
+  octet(): number {
+    require(this.remaining > 0, "it ends too soon");
+    return this.bytes[this.#offset++] as number;
+  }
+
   take(count: number): Uint8Array {
     require(count <= this.remaining, "it ends too soon");
     this.#offset += count;
@@ -70,11 +75,7 @@ export function fixed(length: number): Codec<Uint8Array> {
   return where(raw, (value) => value.length === length, `${length} bytes were expected`);
 }
 
-export const octet = mapped(
-  fixed(1),
-  ([byte]) => Number(byte),
-  (value) => Uint8Array.of(value),
-);
+export const octet: Codec<number> = { read: (reader) => reader.octet(), encode: (value) => Uint8Array.of(value) };
 
 /** An octet that stands for the option at that index. */
 export function choice<const T>(options: readonly T[]): Codec<T> {

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-KM6yaaZdE2lrQ7TnFp+JhcB6cyAJpoyWjrtKkXoby9w=";
+const PAGE_HASH = "sha256-fgK3WOWa6kfWQO6oxlRgMG9wgw+KKHeygXUqfc9RMCM=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
