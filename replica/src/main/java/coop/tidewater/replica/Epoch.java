@@ -171,10 +171,12 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     @Override
-    public void arrived(int sender, EventRef event) {
-        if (roster.seat(event.creator()).id() != sender) {
-            gossip.cameByAnother(sender, event);
+    public void arrived(int sender, CompactEvent event) {
+        int seat = roster.seat(event.ref().creator()).id();
+        if (seat != sender) {
+            gossip.cameByAnother(sender, event.ref());
         }
+        pacer.arrived(event, peers.get(seat).roundTripMillis());
     }
 
     @Override
@@ -246,6 +248,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
 
     void sweep(BlockSync blockSync) {
         forks.takeDue(mempool.cargo()::add);
+        pacer.sweep();
         vouching.countWaiting();
         buffer.sweep(blockSync.isNear());
         gossip.sweep();
@@ -255,6 +258,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     long tick(BlockSync blockSync) {
         raiseFloor();
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
+        if (X.SEEK > 0) pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(

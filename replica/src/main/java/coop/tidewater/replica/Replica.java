@@ -152,6 +152,7 @@ public final class Replica {
                         peer, share.certifiedHeight(), certifier.certified().height());
                 certifier.receive(peer, share);
             }
+            case Message.Certified certified -> certifier.receive(peer, certified);
             case Message.Request request -> syncServer.receive(peer, request);
             case Message.Slice slice -> blockSync.receive(peer, slice);
             case Message.Blocks blocks -> blockSync.receive(peer, blocks);

@@ -2,6 +2,7 @@ package coop.tidewater.replica.certify;
 
 import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -14,12 +15,15 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
@@ -28,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,6 +269,38 @@ public final class Certifier {
         }
     }
 
+    /** Taken only for a block that this node has signed itself, since others may be waiting for that share. */
+    public void receive(int peer, Message.Certified message) {
+        Pending oldest = pending.isEmpty() ? null : pending.getFirst();
+        if (oldest == null
+                || oldest.ownShare == null
+                || oldest.certified != null
+                || message.block().header().height() != certified.height() + 1
+                || peers.reputation().isSuspect(peer, Role.SIGNER)) {
+            return;
+        }
+        if (signatures.isCertified(message.block(), roster)) {
+            oldest.certified = message.block();
+            selfCertifiedMillis = clock.nowMillis();
+        } else {
+            peers.reputation().report(peer, Offence.BAD_SHARE);
+        }
+    }
+
+    /** With few to spare, one lost packet holds up a node's certificate, but seldom its neighbours' too. */
+    private void passOn(CertifiedHeader block) {
+        {
+            IntStream.range(0, X.SEAL)
+                    .mapToObj(_ -> peers.choose(
+                            peer -> peer.height() >= block.header().height() - FRESH_ROUNDS
+                                    && peer.height() < block.header().height(),
+                            Peer::roundTripMillis))
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));
+        }
+    }
+
     /** The peer may have missed them, and may be unable to certify without them. */
     public void resendShares(int peer) {
         for (int offset = 0; offset < pending.size(); offset++) {
@@ -351,6 +388,9 @@ public final class Certifier {
             return false;
         }
         effects.certify(proof);
+        if (oldest.ownShare != null) {
+            passOn(proof);
+        }
         long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, SLOW_MILLIS);
         usualMillis += (tookMillis - usualMillis) / SMOOTHING;
         pending.removeFirst();

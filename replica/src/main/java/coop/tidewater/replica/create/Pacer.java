@@ -2,6 +2,7 @@ package coop.tidewater.replica.create;
 
 import static coop.tidewater.replica.Tuning.BUSY_ROUNDS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
@@ -15,13 +16,17 @@ import coop.tidewater.hashgraph.Draft;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.dag.Slowdown;
 import coop.tidewater.replica.dag.Tips;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.peers.LinkEstimate;
+import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /**
  * Decides when an event is worth making. This is speed only: any answer is safe.
@@ -39,12 +44,15 @@ public final class Pacer {
     private final LinkEstimate link;
     private final Clock clock;
 
+    private final Beat beat;
+
     private long madeMillis = Long.MIN_VALUE / 2;
     private long lookMillis;
     private long dueMillis;
     private long busyUntilRound;
     private long neededUntilMillis;
-    private boolean hasNoneToSpare;
+    private long stepMillis;
+    private boolean isBusy;
     private boolean hasEndorsedEnough;
 
     public Pacer(
@@ -66,6 +74,7 @@ public final class Pacer {
         this.tempo = tempo;
         this.link = link;
         this.clock = clock;
+        this.beat = new Beat(roster.size());
     }
 
     /** Keeps the full pace until a little after this round is decided. */
@@ -73,19 +82,99 @@ public final class Pacer {
         busyUntilRound = Math.max(busyUntilRound, round + BUSY_ROUNDS);
     }
 
-    /** When to draft an event next. With no node to spare each step waits for the slowest, so steps go out before their time. */
+    public void arrived(CompactEvent event, long roundTripMillis) {
+        beat.arrived(event, roundTripMillis, clock.nowMillis());
+    }
+
+    /** When to draft an event next. */
     long nextLookMillis(boolean hasPayload, int uncertifiedRounds) {
         if (sitsOut()) {
             return clock.nowMillis() + pace.eventMillis();
         }
-        boolean isBusy = graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen();
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
-        dueMillis = madeMillis + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() : pace.heartbeatMillis());
+        isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
+        dueMillis = madeMillis
+                + (isCrawling ? STALL_MILLIS : isBusy ? X.FILL * tempo.eventMillis() / 100 : pace.heartbeatMillis());
+        stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
-        long earliestMillis =
-                isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : lookMillis;
-        return Math.max(
-                Math.max(earliestMillis, lookMillis), isBusy && !isCrawling && hasNoneToSpare ? madeMillis : dueMillis);
+        long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;
+        return Math.max(Math.max(slowedMillis, lookMillis), Math.min(stepMillis, dueMillis));
+    }
+
+    /** A node whose processor wants longer rounds says so by being a little late, which tells only if half of the nodes are. */
+    private long nextStepMillis() {
+        long round = guard.signedRound();
+        OptionalLong start = beat.startOf(round);
+        if (beat.startOf(round + 1).isPresent()) {
+            return madeMillis;
+        }
+        if (start.isEmpty()) {
+            return madeMillis + pace.eventMillis();
+        }
+        long roundMillis = Math.clamp(
+                beat.lengthBefore(round) + 2L * LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
+        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : roundMillis * X.HALF / 100);
+    }
+
+    /** A stall must stop the graph, but no event that would help the round may be held back for long. */
+    boolean isWorthMaking(Slot slot, Draft draft) {
+        long now = clock.nowMillis();
+        lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : X.LOOK);
+        if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
+            return false;
+        }
+        boolean isStep = slot.isWitness() || (draft.endorsed() >= roster.supermajority() && !hasEndorsedEnough);
+        return isStep
+                ? now >= Math.min(stepMillis, dueMillis)
+                : now >= dueMillis && (isFree(slot.index()) || draft.endorsesMore());
+    }
+
+    /**
+     * A witness that reaches only some nodes before their next witnesses splits their vote, and everyone waits for a longer
+     * election. So a node that is half a round late waits for the next round, if this one can do without it and is not overdue.
+     */
+    private boolean wouldSplitTheVote(long round) {
+        long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
+        OptionalLong start = beat.startOf(round);
+        long lateMillis =
+                clock.nowMillis() - start.orElse(beat.startOf(round - 1).orElse(clock.nowMillis()) + lengthMillis);
+        int spares = beat.countOf(round - 1) - roster.supermajority();
+        if (X.OUT > 0
+                && isBusy
+                && tempo.eventMillis() > pace.eventMillis() * X.OUT / 100
+                && beat.countOf(round - 2) - roster.supermajority() > roster.size() / 8
+                && lateMillis < lengthMillis * 3 / 2
+                && lengthMillis > 0) {
+            return true;
+        }
+        return isBusy
+                && X.SKIP > 0
+                && (start.isPresent() || X.LAG == 0 || beat.isBehind())
+                && lateMillis > lengthMillis * X.SKIP / 100
+                && lateMillis < lengthMillis * 3 / 2
+                && spares > roster.size() / SEATS_PER_SPARE;
+    }
+
+    /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
+    public OptionalInt overdueIndex() {
+        return isBusy
+                        && guard.isOpen()
+                        && clock.nowMillis() > stepMillis
+                        && clock.nowMillis() > madeMillis + LOOK_MILLIS
+                ? OptionalInt.of(hasEndorsedEnough ? 1 : 0)
+                : OptionalInt.empty();
+    }
+
+    void made(Slot slot, Draft draft) {
+        madeMillis = clock.nowMillis();
+        hasEndorsedEnough = draft.endorsed() >= roster.supermajority();
+        if (slot.isWitness()) {
+            beat.witnessMade(slot.creator(), slot.round(), madeMillis);
+        }
+    }
+
+    public void sweep() {
+        beat.forgetBelow(Math.max(graph.floor(), graph.highestRound() - FRESH_ROUNDS - 1));
     }
 
     /** Events carry no payload meanwhile. */
@@ -93,25 +182,9 @@ public final class Pacer {
         return slowdown.ofOwnEvents() > 1;
     }
 
-    /** A stall must stop the graph, but no event that would help the round may be held back. */
-    boolean isWorthMaking(Slot slot, Draft draft) {
-        lookMillis = clock.nowMillis() + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
-        boolean isStep = slot.isWitness() || (draft.endorsed() >= roster.supermajority() && !hasEndorsedEnough);
-        return isStep || (clock.nowMillis() >= dueMillis && (isFree(slot.index()) || draft.endorsesMore()));
-    }
-
     /** A round that is slow gets only the events that help it. */
     boolean isFree(int index) {
         return index < Math.clamp(SLOW_MILLIS / pace.eventMillis(), 2, EventLimits.FREE_EVENTS_PER_ROUND);
-    }
-
-    void made(Slot slot, Draft draft) {
-        madeMillis = clock.nowMillis();
-        hasEndorsedEnough = draft.endorsed() >= roster.supermajority();
-        if (slot.isWitness()) {
-            hasNoneToSpare = tips.countFrom(slot.round() - FRESH_ROUNDS)
-                    <= roster.supermajority() + roster.size() / SEATS_PER_SPARE;
-        }
     }
 
     /**

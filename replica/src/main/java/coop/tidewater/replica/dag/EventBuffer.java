@@ -13,6 +13,7 @@ import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -27,9 +28,11 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, paid for, with all their parents, and forks only if needed. */
@@ -37,7 +40,7 @@ public final class EventBuffer {
     /** What the rest of the replica does with the events. */
     public interface Listener {
         /** A new event has come, well signed and paid for. */
-        void arrived(int sender, EventRef event);
+        void arrived(int sender, CompactEvent event);
 
         void admitted(Event event, boolean isLogged);
 
@@ -85,6 +88,17 @@ public final class EventBuffer {
         this.missing = new MissingEvents(roster, pace, tips, buffered, peers, sendQueue, clock, counters);
         this.budgets = new Budgets(roster.size(), pace, slowdown, clock);
         this.pushes = new Pushes(roster.size(), pace, graph, buffered);
+    }
+
+    private final BitSet mismatched = new BitSet();
+    private long dividedUntil;
+
+    private boolean isDivided(BufferedEvent child) {
+        return X.DIV > 0
+                && clock.nowMillis() < dividedUntil
+                && !tips.isForker(child.ref().creator())
+                && IntStream.range(0, child.event.parentCount())
+                        .anyMatch(i -> tips.isForker(Slot.creatorOf(child.event.parentSlot(i))));
     }
 
     public int size() {
@@ -142,7 +156,8 @@ public final class EventBuffer {
             listener.caughtForking(new ForkProof(rival, event.signed()));
         }
         boolean isPushed = isPushed(sender, ref);
-        boolean paysItself = (rival == null || isPushed) && budgets.canPayOwn(creator);
+        boolean paysItself =
+                (isPushed || (rival == null && (X.PAY == 0 || !tips.isForker(creator)))) && budgets.canPayOwn(creator);
         int sponsor = paysItself && isPushed
                 ? -1
                 : missing.sponsorsOf(ref)
@@ -153,7 +168,7 @@ public final class EventBuffer {
             counters.add(Mark.EVENTS_OVER_LIMIT);
         } else if (isSigned(sender, event)) {
             charge(event, paysItself, sponsor);
-            listener.arrived(sender, ref);
+            listener.arrived(sender, event);
             boolean isInTurn = isPushed && pushes.add(event, rival != null, clock.nowMillis());
             take(new BufferedEvent(event, sender, sponsor < 0 ? creator : sponsor, clock.nowMillis(), !isInTurn));
         }
@@ -285,10 +300,17 @@ public final class EventBuffer {
             }
         }
         if (child.missing > 0) {
-            wantInFullIf(isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+            wantInFullIf(isDivided(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
+        if (event == null) {
+            mismatched.set(child.ref().creator());
+            if (mismatched.cardinality() > roster.tolerated()) {
+                mismatched.clear();
+                dividedUntil = clock.nowMillis() + 1000;
+            }
+        }
         wantInFullIf(event == null, child);
         return event;
     }
@@ -329,7 +351,8 @@ public final class EventBuffer {
 
     private boolean await(EventRequest request, BufferedEvent child) {
         // A forker's event is of use only as an ancestor, so there is no point in keeping one that nothing waits for.
-        boolean isNeedless = tips.isForker(child.ref().creator())
+        boolean isNeedless = X.KEEP == 0
+                && tips.isForker(child.ref().creator())
                 && !child.isWaiting
                 && child.sender != BufferedEvent.FROM_LOG
                 && !missing.isAwaited(child);
@@ -411,7 +434,7 @@ public final class EventBuffer {
             if (clock.nowMillis() - event.arrivedMillis > patienceMillis && !missing.isAwaited(event)) {
                 buffered.remove(event);
             } else if (event.missing > 0 && event.isCompact() && !event.isWantedInFull) {
-                wantInFullIf(hasLostAParent(event) || waitsForAForker(event), event);
+                wantInFullIf(isDivided(event) || hasLostAParent(event) || waitsForAForker(event), event);
             }
         }
     }

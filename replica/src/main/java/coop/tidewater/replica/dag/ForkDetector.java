@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -28,7 +29,7 @@ import java.util.function.Consumer;
  * the proof to whoever goes on building on them. That may be an accomplice or a node that was not shown the fork.
  */
 public final class ForkDetector {
-    private record Caught(ForkProof proof, long round) {}
+    private record Caught(ForkProof proof, long round, long millis) {}
 
     private record Accusation(ForkProof proof, long dueMillis) {}
 
@@ -67,7 +68,7 @@ public final class ForkDetector {
     /** The proof must hold: one that did not would count as a forgery of this node's. */
     public void caught(ForkProof proof) {
         tips.caughtForking(proof.creator());
-        forkers.put(proof.creator(), new Caught(proof, graph.highestRound()));
+        forkers.put(proof.creator(), new Caught(proof, graph.highestRound(), clock.nowMillis()));
         accuse(proof);
         counters.add(Mark.FORKERS_FOUND);
     }
@@ -88,24 +89,28 @@ public final class ForkDetector {
     }
 
     /**
-     * Nearly everyone finds a fork unaided within two rounds. An event that builds on a later one of the forker's is answered
-     * with one proof at most, so that it cannot cost more than it took to send.
+     * Nearly everyone finds a fork unaided in a moment. An event that builds on a forker after that is answered with one proof
+     * at most, so that it cannot cost more than it took to send. If it builds on one rounds later, its creator loses standing.
      */
     public void admitted(Event event) {
-        if (forkers.isEmpty() || tips.isForker(event.creator())) {
+        int seat = roster.seat(event.creator()).id();
+        if (forkers.isEmpty() || tips.isForker(event.creator()) || seat == peers.self()) {
             return;
         }
         var unheeded = new ArrayList<ForkProof>();
+        boolean isRoundsLater = false;
         for (EventRef parent : event.parents()) {
             Caught forker = tips.isForker(parent.creator()) ? forkers.get(parent.creator()) : null;
-            if (forker != null && parent.round() >= forker.round + FRESH_ROUNDS) {
+            if (forker != null && clock.nowMillis() - forker.millis > LATE_MILLIS) {
                 unheeded.add(forker.proof);
+                isRoundsLater |= parent.round() >= forker.round + FRESH_ROUNDS;
             }
         }
-        int seat = roster.seat(event.creator()).id();
-        if (!unheeded.isEmpty() && seat != peers.self()) {
+        if (isRoundsLater) {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
+        }
+        if (!unheeded.isEmpty()) {
             sendQueue.send(
                     seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
         }

@@ -1,6 +1,9 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -8,6 +11,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -27,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells peers what this node has: its own events, its tips, and whatever they ask for. */
@@ -48,6 +53,8 @@ public final class Gossip {
 
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
+
+    private long seekMillis;
 
     public Gossip(
             Roster roster,
@@ -97,6 +104,33 @@ public final class Gossip {
         return creator < 0 || tips.isForker(creator);
     }
 
+    /**
+     * With no node to spare, a step needs every creator's event, and nothing that has come yet shows that one was lost. So when
+     * only a few are lacking, a near peer is asked for them on the chance that it has them.
+     */
+    public void seekLastFew(long round, int index) {
+        if (clock.nowMillis() < seekMillis) {
+            return;
+        }
+        seekMillis = clock.nowMillis() + 2L * LOOK_MILLIS;
+        List<EventRequest> lacking = IntStream.range(0, roster.size())
+                .filter(creator -> tips.hasReached(creator, round - 1)
+                        && !tips.isForker(creator)
+                        && tips.slotOf(creator) < Slot.pack(creator, round, index))
+                .mapToObj(creator ->
+                        EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
+                .toList();
+        if (!lacking.isEmpty()
+                && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
+                && tips.roundAgeMillis() < SLOW_MILLIS) {
+            Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
+            if (near != null) {
+                sendQueue.send(near.id, new Message.Pull(roster.epoch(), lacking));
+                counters.add(Mark.EVENTS_PULLED, lacking.size());
+            }
+        }
+    }
+
     public void heardFrom(int creator) {
         relays.heardFrom(creator);
     }
@@ -129,8 +163,24 @@ public final class Gossip {
                 relays.lease(Slot.creatorOf(request.packedSlot()), peer);
                 continue;
             }
+            if (request.kind() == EventRequest.Kind.BEFORE) {
+                serveChainBefore(peer, graph.find(request.ref()));
+                continue;
+            }
             Event event = request.isExact() ? graph.find(request.ref()) : graph.first(request.packedSlot());
             if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.isExact(), false)) {
+                return;
+            }
+        }
+    }
+
+    /** A forker's events go in full, since only their hashes tell one branch from another. */
+    private void serveChainBefore(int peer, @Nullable Event newest) {
+        Event event = newest;
+        for (int left = X.BRANCH; left > 0 && event != null && !event.parents().isEmpty(); left--) {
+            EventRef before = event.parents().getFirst();
+            event = before.creator() == event.creator() ? graph.find(before) : null;
+            if (event != null && !serve(peer, event, tips.isForker(event.creator()), true)) {
                 return;
             }
         }

@@ -9,6 +9,7 @@ import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.fetch.Fetcher;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -108,14 +109,21 @@ final class MissingEvents {
             countByOpener.merge(holder, 1, Integer::sum);
         }
         if (copyOf(missing) == null) {
-            fetcher.want(request, delayMillis);
+            fetcher.want(request, isHeeded(holder) ? delayMillis : Math.max(delayMillis, X.LAZY));
         }
         if (holder != BufferedEvent.FROM_LOG && !missing.holders.get(holder)) {
             missing.holders.set(holder);
             missing.hasNews = true;
-            fetcher.hurry(request);
+            if (isHeeded(holder)) {
+                fetcher.hurry(request);
+            }
         }
         return missing;
+    }
+
+    private boolean isHeeded(int peer) {
+        int creator = peer == BufferedEvent.FROM_LOG ? -1 : roster.creatorOf(peer);
+        return X.LAZY == 0 || creator < 0 || tips.isHeeded(creator);
     }
 
     /** The event, if it is in the buffer and need not be pulled again. */
@@ -130,6 +138,29 @@ final class MissingEvents {
             if (copyOf(missing) != null) {
                 fetcher.received(missing.request, event.sender);
                 passDown(missing, event);
+                if (missing.asked.get(Math.max(0, event.sender))
+                        && X.BRANCH > 0
+                        && (X.FB == 0
+                                || missing.holders.stream()
+                                                .anyMatch(h ->
+                                                        roster.creatorOf(h) >= 0 && tips.isHeeded(roster.creatorOf(h)))
+                                        && (X.FB == 1
+                                                || !tips.isForker(event.ref().creator())))) {
+                    askForItsChain(event);
+                }
+            }
+        }
+    }
+
+    /** Nothing else has needed the self-parent of an event that was pulled. The rest of that chain would take a round trip each. */
+    private void askForItsChain(BufferedEvent pulled) {
+        for (MissingEvent parent : pulled.awaited) {
+            if (Slot.creatorOf(parent.request.packedSlot()) == pulled.ref().creator()
+                    && parent.request.packedSlot() < pulled.ref().packedSlot()
+                    && parent.dependents.size() == 1
+                    && copyOf(parent) == null
+                    && pulled.sender != BufferedEvent.FROM_LOG) {
+                ask(peers.get(pulled.sender), EventRequest.before(pulled.ref()));
             }
         }
     }
@@ -203,10 +234,13 @@ final class MissingEvents {
 
     /** One step down. It stops at what more peers hold than can be lying, which is nearly everything. */
     private void passDown(MissingEvent above, BufferedEvent copy) {
+        boolean isUrgent = above.holders.stream().anyMatch(this::isHeeded);
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
                 below.hasNews = true;
-                fetcher.hurry(below.request);
+                if (isUrgent) {
+                    fetcher.hurry(below.request);
+                }
             }
             if (below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors)) {
                 below.hasNews = true;
@@ -227,7 +261,7 @@ final class MissingEvents {
     void sweep(boolean mayPull) {
         // From the top, so that news passes down several rounds in one sweep.
         var newestFirst = new ArrayList<>(open.values());
-        newestFirst.sort(Comparator.comparingLong(missing -> -missing.request.round()));
+        newestFirst.sort(Comparator.comparingLong(missing -> -missing.request.packedSlot()));
         for (MissingEvent missing : newestFirst) {
             BufferedEvent copy = copyOf(missing);
             if (missing.waitingDependents().findAny().isEmpty()) {

@@ -1,13 +1,13 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
@@ -153,7 +153,7 @@ public final class Tips {
 
     /** A tip a little below the highest round may still help it, until that round is late. */
     private boolean isFresh(int creator) {
-        return hasReached(creator, highestRound - (roundAgeMillis() > LATE_MILLIS ? 0 : FRESH_ROUNDS));
+        return hasReached(creator, highestRound - (roundAgeMillis() > X.NARROW ? 0 : FRESH_ROUNDS));
     }
 
     private long pardonedThroughMillis() {
@@ -165,7 +165,7 @@ public final class Tips {
                     .sorted()
                     .skip(roster.supermajority() - 1)
                     .findFirst()
-                    .orElse(Long.MAX_VALUE);
+                    .orElse(X.NONE == 1 ? SLOW_MILLIS : Long.MAX_VALUE);
         }
         return pardonedThroughMillis;
     }

@@ -211,8 +211,7 @@ public final class Fetcher<K> {
         if (late != null) {
             late.window = policy.minWindow;
             long waitedMillis = Math.max(policy.patienceMillis, clock.nowMillis() - request.askedMillis);
-            late.excessMillis =
-                    Math.clamp(waitedMillis, late.excessMillis, Math.max(late.excessMillis, maxExcessMillis()));
+            late.excessMillis = Math.max(late.excessMillis, (double) Math.min(waitedMillis, maxExcessMillis()));
             if (!isSuspect(late.peer)) {
                 reputation.report(late.peer.id, Offence.UNANSWERED);
             }

@@ -161,7 +161,6 @@ public final class Vouching {
     }
 
     /** A node that is set to check everything takes nobody's word. */
-    /** A node that is set to check everything takes nobody's word. */
     public void receive(int peer, Vouch vouch) {
         int voucher = roster.creatorOf(peer);
         if (isShared

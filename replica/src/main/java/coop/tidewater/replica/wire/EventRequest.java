@@ -16,10 +16,12 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
         OTHER_THAN,
         /** The next events of this slot's creator, bare, as they come, for a short while. See {@code Relays}. */
-        AFTER;
+        AFTER,
+        /** The few events before the one with this hash on its creator's chain, newest first. */
+        BEFORE;
 
         private boolean hasHash() {
-            return this == EXACTLY || this == OTHER_THAN;
+            return this == EXACTLY || this == OTHER_THAN || this == BEFORE;
         }
     }
 
@@ -33,6 +35,10 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
 
     public static EventRequest otherThan(EventRef ref) {
         return new EventRequest(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
+    }
+
+    public static EventRequest before(EventRef ref) {
+        return new EventRequest(Kind.BEFORE, ref.packedSlot(), ref.hash());
     }
 
     public boolean isExact() {
@@ -57,7 +63,7 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
     }
 
     static EventRequest decode(Decoder in) {
-        Kind kind = Kind.values()[in.varint(Kind.AFTER.ordinal())];
+        Kind kind = Kind.values()[in.varint(Kind.BEFORE.ordinal())];
         return new EventRequest(kind, Slot.decode(in).packed(), kind.hasHash() ? Hash.decode(in) : Hash.ZERO);
     }
 

@@ -3,6 +3,7 @@ package coop.tidewater.replica.wire;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.ForkProof;
@@ -30,6 +31,7 @@ public sealed interface Message
                 Message.ForwardBatch,
                 Message.Declined,
                 Message.Share,
+                Message.Certified,
                 Message.Slice,
                 Message.Request,
                 Message.Answer {
@@ -48,6 +50,7 @@ public sealed interface Message
     int BLOCKS = 10;
     int VOUCH = 11;
     int WARNING = 12;
+    int CERTIFIED = 13;
     int ASK_OFFER = 20;
     int OFFER = 21;
     int ASK_EPOCHS = 22;
@@ -76,6 +79,7 @@ public sealed interface Message
             case PARCEL -> new ForwardBatch(in.varint(), in.list(ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
             case DECLINED -> new Declined(in.varint());
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
+            case CERTIFIED -> new Certified(CertifiedHeader.decode(in));
             case FETCH -> new Fetch(in.varint(), in.varint(), in.varint(Blocks.MAX_BLOCKS));
             case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
 
@@ -197,6 +201,14 @@ public sealed interface Message
         }
     }
 
+    /** A certificate that the sender has just come by, for a near peer whose last share may be held up by a lost packet. */
+    record Certified(CertifiedHeader block) implements Message {
+        @Override
+        public void encode(Encoder out) {
+            block.encode(out.octet(CERTIFIED));
+        }
+    }
+
     /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty. */
     sealed interface Request extends Message {
         /** It reads the disk, so the replica leaves this to {@link Effects#serve}. */
@@ -247,7 +259,7 @@ public sealed interface Message
 
         @Override
         public long sizeBytes() {
-            return PACKET_BYTES + bytes.length;
+            return (long) PACKET_BYTES + bytes.length;
         }
 
         @Override
@@ -331,7 +343,7 @@ public sealed interface Message
     record Piece(PieceId id, byte[] bytes) implements Answer {
         @Override
         public long sizeBytes() {
-            return PACKET_BYTES + bytes.length;
+            return (long) PACKET_BYTES + bytes.length;
         }
 
         @Override

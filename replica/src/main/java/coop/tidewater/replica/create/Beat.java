@@ -1,0 +1,102 @@
+package coop.tidewater.replica.create;
+
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
+import coop.tidewater.replica.X;
+import coop.tidewater.replica.wire.CompactEvent;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * When the network began its newest rounds: the moment by which half of the seats had made their witnesses. Every node times its
+ * steps from there, so all move together with no common clock, and the beat stretches for everyone when half of them are slow.
+ * Liars are too few to move that moment beyond the honest witnesses' own.
+ */
+final class Beat {
+    private static final class Witnesses {
+        final BitSet creators = new BitSet();
+        final long[] madeMillis;
+        int count;
+
+        Witnesses(int rosterSize) {
+            madeMillis = new long[rosterSize];
+        }
+    }
+
+    private final int rosterSize;
+    private final long[] offsetsMillis;
+    private int recentlyQueued;
+    private final NavigableMap<Long, Witnesses> byRound = new TreeMap<>();
+
+    Beat(int rosterSize) {
+        this.rosterSize = rosterSize;
+        this.offsetsMillis = new long[rosterSize];
+        Arrays.fill(offsetsMillis, Long.MAX_VALUE / 2);
+    }
+
+    /**
+     * The time that an event states is by its creator's clock, which may be wrong. But its quickest events took about half a round
+     * trip, and what this one took beyond those it has spent in queues, most likely this node's own.
+     */
+    void arrived(CompactEvent event, long roundTripMillis, long nowMillis) {
+        int creator = event.ref().creator();
+        long offsetMillis = nowMillis - Math.min(event.signed().header().timeMillis(), Long.MAX_VALUE / 4);
+        long queuedMillis = offsetMillis - offsetsMillis[creator];
+        // The least offset creeps up, since clocks drift, and is forgotten if a clock has been set back.
+        queuedMillis =
+                queuedMillis < 0 || queuedMillis > SLOW_MILLIS ? 0 : queuedMillis - Math.ceilDiv(queuedMillis, 64);
+        offsetsMillis[creator] = offsetMillis - queuedMillis;
+        recentlyQueued = recentlyQueued << 1 | (queuedMillis > X.LAG ? 1 : 0);
+        if (event.ref().index() == 0) {
+            witnessMade(
+                    creator,
+                    event.ref().round(),
+                    nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS));
+        }
+    }
+
+    /** Whether most of the last few events were held up, so that this node does not know the present yet. */
+    boolean isBehind() {
+        return Integer.bitCount(recentlyQueued) > Integer.SIZE / 2;
+    }
+
+    int countOf(long round) {
+        Witnesses known = byRound.get(round);
+        return known == null ? 0 : known.count;
+    }
+
+    /** @param madeMillis by this node's clock */
+    void witnessMade(int creator, long round, long madeMillis) {
+        Witnesses known = byRound.computeIfAbsent(round, _ -> new Witnesses(rosterSize));
+        if (!known.creators.get(creator)) {
+            known.creators.set(creator);
+            int place = known.count++;
+            for (; place > 0 && known.madeMillis[place - 1] > madeMillis; place--) {
+                known.madeMillis[place] = known.madeMillis[place - 1];
+            }
+            known.madeMillis[place] = madeMillis;
+        }
+    }
+
+    void forgetBelow(long round) {
+        byRound.headMap(round).clear();
+    }
+
+    /** Empty until half of the round's witnesses have come. */
+    OptionalLong startOf(long round) {
+        Witnesses known = byRound.get(round);
+        return known == null || known.count <= rosterSize / 2
+                ? OptionalLong.empty()
+                : OptionalLong.of(known.madeMillis[rosterSize / 2]);
+    }
+
+    /** How long the round before this one lasted, or zero if that is not known. */
+    long lengthBefore(long round) {
+        OptionalLong start = startOf(round);
+        return start.isEmpty() ? 0 : start.getAsLong() - startOf(round - 1).orElse(start.getAsLong());
+    }
+}
