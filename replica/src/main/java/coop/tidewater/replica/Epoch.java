@@ -248,7 +248,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
 
     void sweep(BlockSync blockSync) {
         forks.takeDue(mempool.cargo()::add);
-        pacer.sweep();
+        pacer.sweep(peers.medianRoundTripMillis());
         vouching.countWaiting();
         buffer.sweep(blockSync.isNear());
         gossip.sweep();
@@ -258,7 +258,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     long tick(BlockSync blockSync) {
         raiseFloor();
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
-        if (X.SEEK > 0) pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
+        pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(

@@ -75,6 +75,9 @@ public final class Tuning {
     /** How long a peer may take over an event, beyond twice what it usually takes. */
     public static final int EVENT_PATIENCE_MILLIS = 60;
 
+    /** How many events of a hoarded chain are sent at once. */
+    public static final int CHAIN_EVENTS = 16;
+
     /** Chunks that one peer may be asked for at once, which keeps a far one busy. */
     public static final int CHUNKS_PER_PEER = 32;
 
@@ -129,6 +132,15 @@ public final class Tuning {
 
     /** How often a node that is ready for its next event looks whether it can take a step. */
     public static final int LOOK_MILLIS = 8;
+
+    /** A round's first step gets this share of it. The second needs more, to let late witnesses reach everyone. */
+    public static final double FIRST_STEP_SHARE = 0.44;
+
+    /** A witness that would be later than this share of a round is not made. */
+    public static final double LATE_WITNESS_SHARE = 0.2;
+
+    /** A node is behind with its inputs when most events have queued for this long. */
+    public static final int BEHIND_MILLIS = 25;
 
     /** One seat in this many is kept to spare, since a few nodes are always behind a lost packet. */
     public static final int SEATS_PER_SPARE = 30;

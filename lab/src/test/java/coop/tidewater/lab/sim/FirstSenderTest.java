@@ -30,7 +30,7 @@ class FirstSenderTest {
     private static final int STILL_SECOND = 5;
     private static final int BACK_SECOND = 7;
     private static final int HEALED_SECOND = 9;
-    private static final int RESUMED_SECOND = 26;
+    private static final int RESUMED_SECOND = 14;
     private static final int SECONDS = 30;
 
     /** The events of the sleeper's first moments away are the lowest that it lacks. */
@@ -57,7 +57,7 @@ class FirstSenderTest {
                 .run(SECONDS, second -> rounds.add(second.round()));
 
         assertThat(result.violations()).isEmpty();
-        assertThat(rounds.subList(BACK_SECOND, HEALED_SECOND + 3)).containsOnly(rounds.get(BACK_SECOND));
+        assertThat(rounds.subList(BACK_SECOND, HEALED_SECOND + 1)).containsOnly(rounds.get(BACK_SECOND));
         assertThat(rounds.subList(RESUMED_SECOND, SECONDS)).doesNotHaveDuplicates();
     }
 

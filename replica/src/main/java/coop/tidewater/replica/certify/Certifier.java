@@ -1,6 +1,7 @@
 package coop.tidewater.replica.certify;
 
 import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
+import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -15,7 +16,6 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -289,16 +289,14 @@ public final class Certifier {
 
     /** With few to spare, one lost packet holds up a node's certificate, but seldom its neighbours' too. */
     private void passOn(CertifiedHeader block) {
-        {
-            IntStream.range(0, X.SEAL)
-                    .mapToObj(_ -> peers.choose(
-                            peer -> peer.height() >= block.header().height() - FRESH_ROUNDS
-                                    && peer.height() < block.header().height(),
-                            Peer::roundTripMillis))
-                    .filter(Objects::nonNull)
-                    .distinct()
-                    .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));
-        }
+        long height = block.header().height();
+        IntStream.range(0, CANDIDATES / 2)
+                .mapToObj(_ -> peers.choose(
+                        peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height,
+                        Peer::roundTripMillis))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));
     }
 
     /** The peer may have missed them, and may be unable to certify without them. */

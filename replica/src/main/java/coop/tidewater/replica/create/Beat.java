@@ -1,9 +1,11 @@
 package coop.tidewater.replica.create;
 
+import static coop.tidewater.replica.Tuning.BEHIND_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,9 +30,13 @@ final class Beat {
     }
 
     private final int rosterSize;
-    private final long[] offsetsMillis;
-    private int recentlyQueued;
     private final NavigableMap<Long, Witnesses> byRound = new TreeMap<>();
+
+    /** For each creator, the least by which its events have arrived after the time that they state. */
+    private final long[] offsetsMillis;
+
+    /** A bit for each of the last events to arrive. */
+    private int recentlyQueued;
 
     Beat(int rosterSize) {
         this.rosterSize = rosterSize;
@@ -47,10 +53,11 @@ final class Beat {
         long offsetMillis = nowMillis - Math.min(event.signed().header().timeMillis(), Long.MAX_VALUE / 4);
         long queuedMillis = offsetMillis - offsetsMillis[creator];
         // The least offset creeps up, since clocks drift, and is forgotten if a clock has been set back.
-        queuedMillis =
-                queuedMillis < 0 || queuedMillis > SLOW_MILLIS ? 0 : queuedMillis - Math.ceilDiv(queuedMillis, 64);
+        queuedMillis = queuedMillis < 0 || queuedMillis > SLOW_MILLIS
+                ? 0
+                : queuedMillis - Math.ceilDiv(queuedMillis * LOOK_MILLIS, LATE_MILLIS);
         offsetsMillis[creator] = offsetMillis - queuedMillis;
-        recentlyQueued = recentlyQueued << 1 | (queuedMillis > X.LAG ? 1 : 0);
+        recentlyQueued = recentlyQueued << 1 | (queuedMillis > BEHIND_MILLIS ? 1 : 0);
         if (event.ref().index() == 0) {
             witnessMade(
                     creator,

@@ -1,8 +1,10 @@
 package coop.tidewater.replica.create;
 
 import static coop.tidewater.replica.Tuning.BUSY_ROUNDS;
+import static coop.tidewater.replica.Tuning.FIRST_STEP_SHARE;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_WITNESS_SHARE;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
@@ -16,7 +18,6 @@ import coop.tidewater.hashgraph.Draft;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.dag.Slowdown;
 import coop.tidewater.replica.dag.Tips;
 import coop.tidewater.replica.host.Clock;
@@ -31,7 +32,8 @@ import java.util.OptionalLong;
 /**
  * Decides when an event is worth making. This is speed only: any answer is safe.
  *
- * <p>A round takes two steps: endorsing a supermajority's witnesses, and seeing that a supermajority has.
+ * <p>A round takes two steps: endorsing a supermajority's witnesses, and seeing that a supermajority has. Each is taken
+ * on the {@link Beat}, or as soon after as it can be. Between steps that are far apart, events are made only to carry payload.
  */
 public final class Pacer {
     private final Roster roster;
@@ -48,10 +50,17 @@ public final class Pacer {
 
     private long madeMillis = Long.MIN_VALUE / 2;
     private long lookMillis;
+
+    /** When the next event is due, even if it is no step. */
     private long dueMillis;
+
     private long busyUntilRound;
+    private long usualRoundTripMillis;
     private long neededUntilMillis;
+
+    /** When the next step is due. */
     private long stepMillis;
+
     private boolean isBusy;
     private boolean hasEndorsedEnough;
 
@@ -94,7 +103,7 @@ public final class Pacer {
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
         isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
         dueMillis = madeMillis
-                + (isCrawling ? STALL_MILLIS : isBusy ? X.FILL * tempo.eventMillis() / 100 : pace.heartbeatMillis());
+                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * 3 / 2 : pace.heartbeatMillis());
         stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
         long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;
@@ -113,46 +122,51 @@ public final class Pacer {
         }
         long roundMillis = Math.clamp(
                 beat.lengthBefore(round) + 2L * LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
-        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : roundMillis * X.HALF / 100);
+        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (FIRST_STEP_SHARE * (double) roundMillis));
     }
 
     /** A stall must stop the graph, but no event that would help the round may be held back for long. */
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
-        lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : X.LOOK);
+        lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
         if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }
-        boolean isStep = slot.isWitness() || (draft.endorsed() >= roster.supermajority() && !hasEndorsedEnough);
+        boolean isStep = slot.isWitness() || (!hasEndorsedEnough && endorsesEnough(slot, draft));
         return isStep
                 ? now >= Math.min(stepMillis, dueMillis)
                 : now >= dueMillis && (isFree(slot.index()) || draft.endorsesMore());
     }
 
     /**
+     * The round ends only when a supermajority has endorsed the same supermajority. If east and west each endorsed their nearest,
+     * it would take a third step. So nearly all witnesses are waited for, as long as they may still be on their way.
+     */
+    private boolean endorsesEnough(Slot slot, Draft draft) {
+        long waitedMillis = clock.nowMillis() - beat.startOf(slot.round()).orElse(clock.nowMillis());
+        return draft.endorsed() >= roster.supermajority()
+                && (draft.endorsed() >= beat.countOf(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
+                        || waitedMillis >= usualRoundTripMillis);
+    }
+
+    /**
      * A witness that reaches only some nodes before their next witnesses splits their vote, and everyone waits for a longer
-     * election. So a node that is half a round late waits for the next round, if this one can do without it and is not overdue.
+     * election. So a node that is late waits for the next round, if there are seats to spare and that round is not overdue.
+     * One whose inputs are queueing cannot know yet when the round began, and goes by the one before.
      */
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        long lateMillis =
-                clock.nowMillis() - start.orElse(beat.startOf(round - 1).orElse(clock.nowMillis()) + lengthMillis);
-        int spares = beat.countOf(round - 1) - roster.supermajority();
-        if (X.OUT > 0
-                && isBusy
-                && tempo.eventMillis() > pace.eventMillis() * X.OUT / 100
-                && beat.countOf(round - 2) - roster.supermajority() > roster.size() / 8
-                && lateMillis < lengthMillis * 3 / 2
-                && lengthMillis > 0) {
-            return true;
+        if (start.isEmpty() && beat.isBehind()) {
+            start = beat.startOf(round - 1).stream()
+                    .map(before -> before + lengthMillis)
+                    .findAny();
         }
+        long lateMillis = clock.nowMillis() - start.orElse(clock.nowMillis());
         return isBusy
-                && X.SKIP > 0
-                && (start.isPresent() || X.LAG == 0 || beat.isBehind())
-                && lateMillis > lengthMillis * X.SKIP / 100
+                && lateMillis > LATE_WITNESS_SHARE * (double) lengthMillis
                 && lateMillis < lengthMillis * 3 / 2
-                && spares > roster.size() / SEATS_PER_SPARE;
+                && beat.countOf(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
     /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
@@ -167,13 +181,14 @@ public final class Pacer {
 
     void made(Slot slot, Draft draft) {
         madeMillis = clock.nowMillis();
-        hasEndorsedEnough = draft.endorsed() >= roster.supermajority();
+        hasEndorsedEnough = endorsesEnough(slot, draft);
         if (slot.isWitness()) {
             beat.witnessMade(slot.creator(), slot.round(), madeMillis);
         }
     }
 
-    public void sweep() {
+    public void sweep(long medianRoundTripMillis) {
+        usualRoundTripMillis = medianRoundTripMillis;
         beat.forgetBelow(Math.max(graph.floor(), graph.highestRound() - FRESH_ROUNDS - 1));
     }
 

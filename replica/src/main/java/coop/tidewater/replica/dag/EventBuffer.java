@@ -13,7 +13,6 @@ import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -28,11 +27,9 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, paid for, with all their parents, and forks only if needed. */
@@ -90,17 +87,6 @@ public final class EventBuffer {
         this.pushes = new Pushes(roster.size(), pace, graph, buffered);
     }
 
-    private final BitSet mismatched = new BitSet();
-    private long dividedUntil;
-
-    private boolean isDivided(BufferedEvent child) {
-        return X.DIV > 0
-                && clock.nowMillis() < dividedUntil
-                && !tips.isForker(child.ref().creator())
-                && IntStream.range(0, child.event.parentCount())
-                        .anyMatch(i -> tips.isForker(Slot.creatorOf(child.event.parentSlot(i))));
-    }
-
     public int size() {
         return buffered.size();
     }
@@ -156,8 +142,7 @@ public final class EventBuffer {
             listener.caughtForking(new ForkProof(rival, event.signed()));
         }
         boolean isPushed = isPushed(sender, ref);
-        boolean paysItself =
-                (isPushed || (rival == null && (X.PAY == 0 || !tips.isForker(creator)))) && budgets.canPayOwn(creator);
+        boolean paysItself = (rival == null || isPushed) && budgets.canPayOwn(creator);
         int sponsor = paysItself && isPushed
                 ? -1
                 : missing.sponsorsOf(ref)
@@ -300,17 +285,10 @@ public final class EventBuffer {
             }
         }
         if (child.missing > 0) {
-            wantInFullIf(isDivided(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+            wantInFullIf(isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
-        if (event == null) {
-            mismatched.set(child.ref().creator());
-            if (mismatched.cardinality() > roster.tolerated()) {
-                mismatched.clear();
-                dividedUntil = clock.nowMillis() + 1000;
-            }
-        }
         wantInFullIf(event == null, child);
         return event;
     }
@@ -350,13 +328,7 @@ public final class EventBuffer {
     }
 
     private boolean await(EventRequest request, BufferedEvent child) {
-        // A forker's event is of use only as an ancestor, so there is no point in keeping one that nothing waits for.
-        boolean isNeedless = X.KEEP == 0
-                && tips.isForker(child.ref().creator())
-                && !child.isWaiting
-                && child.sender != BufferedEvent.FROM_LOG
-                && !missing.isAwaited(child);
-        if (isNeedless || !buffered.add(child)) {
+        if (!buffered.add(child)) {
             counters.add(Mark.EVENTS_OVER_LIMIT);
             return false;
         }
@@ -430,11 +402,12 @@ public final class EventBuffer {
      */
     private void reviewBuffer() {
         for (BufferedEvent event : buffered.where(event -> event.sender != BufferedEvent.FROM_LOG)) {
+            // A forker's event is of use only as an ancestor.
             int patienceMillis = tips.isForker(event.ref().creator()) ? STUCK_MILLIS : BUFFER_MILLIS;
             if (clock.nowMillis() - event.arrivedMillis > patienceMillis && !missing.isAwaited(event)) {
                 buffered.remove(event);
             } else if (event.missing > 0 && event.isCompact() && !event.isWantedInFull) {
-                wantInFullIf(isDivided(event) || hasLostAParent(event) || waitsForAForker(event), event);
+                wantInFullIf(hasLostAParent(event) || waitsForAForker(event), event);
             }
         }
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
@@ -11,7 +12,6 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -174,13 +174,14 @@ public final class Gossip {
         }
     }
 
-    /** A forker's events go in full, since only their hashes tell one branch from another. */
     private void serveChainBefore(int peer, @Nullable Event newest) {
         Event event = newest;
-        for (int left = X.BRANCH; left > 0 && event != null && !event.parents().isEmpty(); left--) {
+        for (int left = CHAIN_EVENTS;
+                left > 0 && event != null && !event.parents().isEmpty();
+                left--) {
             EventRef before = event.parents().getFirst();
             event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null && !serve(peer, event, tips.isForker(event.creator()), true)) {
+            if (event != null && !serve(peer, event, false, true)) {
                 return;
             }
         }

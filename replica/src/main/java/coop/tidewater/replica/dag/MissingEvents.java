@@ -9,7 +9,6 @@ import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.fetch.Fetcher;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -109,21 +108,14 @@ final class MissingEvents {
             countByOpener.merge(holder, 1, Integer::sum);
         }
         if (copyOf(missing) == null) {
-            fetcher.want(request, isHeeded(holder) ? delayMillis : Math.max(delayMillis, X.LAZY));
+            fetcher.want(request, delayMillis);
         }
         if (holder != BufferedEvent.FROM_LOG && !missing.holders.get(holder)) {
             missing.holders.set(holder);
             missing.hasNews = true;
-            if (isHeeded(holder)) {
-                fetcher.hurry(request);
-            }
+            fetcher.hurry(request);
         }
         return missing;
-    }
-
-    private boolean isHeeded(int peer) {
-        int creator = peer == BufferedEvent.FROM_LOG ? -1 : roster.creatorOf(peer);
-        return X.LAZY == 0 || creator < 0 || tips.isHeeded(creator);
     }
 
     /** The event, if it is in the buffer and need not be pulled again. */
@@ -138,28 +130,30 @@ final class MissingEvents {
             if (copyOf(missing) != null) {
                 fetcher.received(missing.request, event.sender);
                 passDown(missing, event);
-                if (missing.asked.get(Math.max(0, event.sender))
-                        && X.BRANCH > 0
-                        && (X.FB == 0
-                                || missing.holders.stream()
-                                                .anyMatch(h ->
-                                                        roster.creatorOf(h) >= 0 && tips.isHeeded(roster.creatorOf(h)))
-                                        && (X.FB == 1
-                                                || !tips.isForker(event.ref().creator())))) {
+                if (event.sender != BufferedEvent.FROM_LOG
+                        && missing.asked.get(event.sender)
+                        && isWantedByTheHeeded(missing)) {
                     askForItsChain(event);
                 }
             }
         }
     }
 
-    /** Nothing else has needed the self-parent of an event that was pulled. The rest of that chain would take a round trip each. */
+    private boolean isWantedByTheHeeded(MissingEvent missing) {
+        return missing.holders.stream().map(roster::creatorOf).anyMatch(holder -> holder >= 0 && tips.isHeeded(holder));
+    }
+
+    /**
+     * If nothing else has needed the self-parent of an event that was pulled, its creator has hoarded a chain, which would take a
+     * round trip for each event. A forker's chains are left slow: the sooner a fork bomb is in, the more harm it does.
+     */
     private void askForItsChain(BufferedEvent pulled) {
         for (MissingEvent parent : pulled.awaited) {
             if (Slot.creatorOf(parent.request.packedSlot()) == pulled.ref().creator()
                     && parent.request.packedSlot() < pulled.ref().packedSlot()
                     && parent.dependents.size() == 1
                     && copyOf(parent) == null
-                    && pulled.sender != BufferedEvent.FROM_LOG) {
+                    && !tips.isForker(pulled.ref().creator())) {
                 ask(peers.get(pulled.sender), EventRequest.before(pulled.ref()));
             }
         }
@@ -234,13 +228,10 @@ final class MissingEvents {
 
     /** One step down. It stops at what more peers hold than can be lying, which is nearly everything. */
     private void passDown(MissingEvent above, BufferedEvent copy) {
-        boolean isUrgent = above.holders.stream().anyMatch(this::isHeeded);
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
                 below.hasNews = true;
-                if (isUrgent) {
-                    fetcher.hurry(below.request);
-                }
+                fetcher.hurry(below.request);
             }
             if (below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors)) {
                 below.hasNews = true;

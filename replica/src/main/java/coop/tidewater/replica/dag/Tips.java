@@ -7,7 +7,6 @@ import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.X;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
@@ -151,11 +150,12 @@ public final class Tips {
                 : isFresh(creator) && debtMillis(creator) <= pardonedThroughMillis();
     }
 
-    /** A tip a little below the highest round may still help it, until that round is late. */
+    /** A tip a little below the highest round may still help it, until that round is slow. */
     private boolean isFresh(int creator) {
-        return hasReached(creator, highestRound - (roundAgeMillis() > X.NARROW ? 0 : FRESH_ROUNDS));
+        return hasReached(creator, highestRound - (roundAgeMillis() > SLOW_MILLIS ? 0 : FRESH_ROUNDS));
     }
 
+    /** The debt up to which creators make a supermajority. If not even all of them do, deep debtors would be chosen in vain. */
     private long pardonedThroughMillis() {
         if (clock.nowMillis() != rankedMillis) {
             rankedMillis = clock.nowMillis();
@@ -165,7 +165,7 @@ public final class Tips {
                     .sorted()
                     .skip(roster.supermajority() - 1)
                     .findFirst()
-                    .orElse(X.NONE == 1 ? SLOW_MILLIS : Long.MAX_VALUE);
+                    .orElse(SLOW_MILLIS);
         }
         return pardonedThroughMillis;
     }

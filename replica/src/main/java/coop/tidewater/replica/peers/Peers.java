@@ -125,6 +125,15 @@ public final class Peers {
         return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();
     }
 
+    public long medianRoundTripMillis() {
+        return seated.stream()
+                .mapToLong(Peer::roundTripMillis)
+                .sorted()
+                .skip(seated.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
     public @Nullable Peer choose(Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;

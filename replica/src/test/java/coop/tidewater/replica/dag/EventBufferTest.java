@@ -125,7 +125,7 @@ class EventBufferTest implements EventBuffer.Listener {
     }
 
     @Override
-    public void arrived(int sender, EventRef event) {}
+    public void arrived(int sender, CompactEvent event) {}
 
     @Override
     public void admitted(Event event, boolean isLogged) {
