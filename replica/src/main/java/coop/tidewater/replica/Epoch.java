@@ -216,8 +216,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     @Override
-    public Payload takePayload(int maxBytes, long round) {
-        return mempool.take(maxBytes, round);
+    public Payload takePayload(int maxBytes) {
+        return mempool.take(maxBytes);
     }
 
     @Override
@@ -247,7 +247,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     void sweep(BlockSync blockSync) {
-        forks.takeDue(mempool.cargo()::add);
+        forks.takeDue(mempool.forwarded()::add);
         pacer.sweep(peers.medianRoundTripMillis());
         vouching.countWaiting();
         buffer.sweep(blockSync.isNear());
@@ -262,7 +262,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
-                roster, round, certifier.certifiedRound(), certifier.unappliedMillis(), isCreating(), this::isLively);
+                roster, round, certifier.certifiedRound(), () -> certifier.lagMillis(peers.honestHeight()), isCreating(), this::isLively);
         return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
     }
 

@@ -145,8 +145,8 @@ public final class Replica {
                 peers.get(peer)
                         .tripOfEcho(echo.token(), clock.nowMillis())
                         .ifPresent(millis -> sendQueue.link().sawEcho(peers.get(peer), millis));
-            case Message.ForwardBatch batch -> mempool.cargo().askedToCarry(peer, batch, epoch.isCreating());
-            case Message.Declined declined -> mempool.declined(peer, declined.number());
+            case Message.ForwardBatch batch -> mempool.forwarded().receive(peer, batch, epoch.isCreating());
+            case Message.Declined declined -> mempool.forwarder().declined(peer, declined.number());
             case Message.Share share -> {
                 peers.claims(
                         peer, share.certifiedHeight(), certifier.certified().height());
@@ -222,7 +222,7 @@ public final class Replica {
 
     /** Answers {@link Effects#screen} with the parcel's well-signed items. */
     public void screened(Message.ForwardBatch parcel, List<Item> wellSigned) {
-        mempool.cargo().screened(parcel, wellSigned);
+        mempool.forwarded().screened(parcel, wellSigned);
     }
 
     /** Answers {@link Effects#sync}. A later mark stands for the earlier ones too. */

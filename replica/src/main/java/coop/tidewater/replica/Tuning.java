@@ -59,13 +59,30 @@ public final class Tuning {
     public static final int BURST_MILLIS = 10;
 
     /** What a client is sent for each action: a receipt with its path, and the read that goes with it. */
-    public static final int CLIENT_BYTES_PER_ACTION = 800;
+    public static final int CLIENT_BYTES_PER_ACTION = 1_600;
 
     /** Peers together may pull this many times the network's payload, however thin the link seems: liars may show them nothing. */
     public static final int SERVED_TIMES_PAYLOAD = 3;
 
     /** What one peer may pull at once. */
     public static final int SERVED_BURST_BYTES = 1 << 20;
+
+    // The mempool.
+
+    /** The most of the link that payload may take. The rest is for headers, shares, forwarding and repair. */
+    public static final double PAYLOAD_SHARE = 0.65;
+
+    /** Beyond this an event takes so long to upload that forwarding gets an action ordered sooner. */
+    public static final double COMFORTABLE_SHARE = 0.3;
+
+    /** Actions gather for this long before they are forwarded. */
+    public static final int FORWARD_MILLIS = 2;
+
+    /** An account that has more waiting is a bulk sender: some sixteen payments, or one long post. */
+    public static final int MODEST_BYTES = 10_000;
+
+    /** Beyond this an action is left to its client, who is asking other nodes by now. */
+    public static final int MAX_ATTEMPTS = 8;
 
     // Fetching.
 

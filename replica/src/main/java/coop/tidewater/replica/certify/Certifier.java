@@ -162,14 +162,20 @@ public final class Certifier {
         return pending.isEmpty() ? 0 : clock.nowMillis() - pending.getFirst().beganMillis;
     }
 
-    /** How long the oldest unapplied block has waited. */
-    public long unappliedMillis() {
+    /**
+     * How far the network's ledgers are behind the order. A block that peers have certified shows only that this node is slow.
+     * The wait for a certificate counts half, since most of it is distance.
+     */
+    public long lagMillis(long networkHeight) {
+        long height = certified().height();
+        long lagMillis = 0;
         for (Pending block : pending) {
-            if (block.applied == null) {
-                return clock.nowMillis() - block.beganMillis;
+            boolean isOwnWork = block.applied == null && networkHeight <= certified().height();
+            if (++height > networkHeight) {
+                lagMillis = Math.max(lagMillis, (clock.nowMillis() - block.beganMillis) / (isOwnWork ? 1 : 2));
             }
         }
-        return 0;
+        return lagMillis;
     }
 
     public int backlogBlocks() {

@@ -26,7 +26,7 @@ public final class EventCreator {
     public interface Host {
         boolean hasPayload();
 
-        Payload takePayload(int maxBytes, long round);
+        Payload takePayload(int maxBytes);
 
         Event sign(Slot slot, List<EventRef> parents, Payload payload);
 
@@ -148,7 +148,7 @@ public final class EventCreator {
                 && slot.index() < EventLimits.FREE_EVENTS_PER_ROUND
                 && slot.round() >= certifier.certifiedRound();
         Payload payload = mayCarry
-                ? host.takePayload(EventLimits.maxPayloadBytes(chosenSlots.length), slot.round())
+                ? host.takePayload(EventLimits.maxPayloadBytes(chosenSlots.length))
                 : Payload.EMPTY;
         Event event = host.sign(slot, parents, payload);
         parents.forEach(parent -> chosenSlots[parent.creator()] = parent.packedSlot());

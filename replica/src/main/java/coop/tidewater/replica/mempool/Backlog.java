@@ -1,5 +1,9 @@
 package coop.tidewater.replica.mempool;
 
+import coop.tidewater.protocol.event.Payload;
+import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
 import coop.tidewater.replica.host.FairQueue;
@@ -22,43 +26,35 @@ import java.util.Set;
  * each bulk sender in a line of its own.
  */
 final class Backlog {
-    /** An account that holds more than this is a bulk sender: some sixteen payments, or one long post. */
-    private static final long MODEST_COST = 10_000;
+    /** First copies get twice the share of repeats, and the modest twice that of bulk senders: the mix of the peak. */
+    private static final FairShare MAJOR = new FairShare("major", 2);
 
-    /** Bulk senders together get a third of their co-op's share, which is the treasuries' part of the peak. */
-    private static final FairShare MODEST = new FairShare("modest", 2);
-
-    private static final FairShare BULK = FairShare.equal("bulk");
-
-    /** Longer in a line, and an action's receipt would come near its client's timeout. */
-    private static final int LATE_MILLIS = 600;
-
-    /** How long ordered work may wait for the ledger. Enough to keep it busy, and what a flood adds to others' waits. */
-    private static final double TARGET_UNAPPLIED_MILLIS = 200;
-
-    /** The pace of a node that has settled nothing yet. It also evens out the paces of busy nodes. */
-    private static final double LEAST_COST_PER_SECOND = 500.0 * IncomingAction.OVERHEAD_BYTES;
-
-    /** The ledger's backlog comes and goes with each block, so its peaks fade only over this long. */
-    private static final double FADE_MILLIS = 500;
+    private static final FairShare MINOR = FairShare.equal("minor");
 
     private final FairQueue<Outgoing> lines = new FairQueue<>();
     private final Map<Integer, Long> costByCoop = new HashMap<>();
     private final Map<Long, Long> costByAccount = new HashMap<>();
     private final Map<Long, Integer> coopsOfBulkSenders = new HashMap<>();
-    private final Rate settledCost = new Rate();
+    private final Rate ownCost = new Rate();
+    private final Rate networkCost = new Rate();
     private final TokenBucket pace = new TokenBucket();
-    private long freeBytes;
-    private double unappliedMillis;
+    private final long budgetBytes;
+    private long heldBytes;
+    private double lagMillis;
+    private double costPerSecond = Long.MAX_VALUE;
     private long reviewedMillis;
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
 
     Backlog(long budgetBytes) {
-        this.freeBytes = budgetBytes;
+        this.budgetBytes = budgetBytes;
     }
 
     AdmissionPolicy admission() {
         return admission;
+    }
+
+    long heldBytes() {
+        return heldBytes;
     }
 
     boolean isEmpty() {
@@ -67,7 +63,7 @@ final class Backlog {
 
     /** The action counts against its shares until it is {@linkplain #settled settled}. */
     Outgoing add(IncomingAction action, long nowMillis) {
-        boolean isBulk = hold(action, action.cost()) > MODEST_COST;
+        boolean isBulk = hold(action, action.cost()) > MODEST_BYTES;
         if (isBulk) {
             coopsOfBulkSenders.put(action.account(), action.coop());
         }
@@ -76,16 +72,16 @@ final class Backlog {
         return outgoing;
     }
 
-    void settled(IncomingAction action, long nowMillis) {
-        if (hold(action, -action.cost()) <= MODEST_COST) {
+    void settled(IncomingAction action) {
+ if (hold(action, -action.cost()) <= MODEST_BYTES) {
             coopsOfBulkSenders.remove(action.account());
         }
-        settledCost.add(nowMillis, action.cost());
+        
     }
 
     /** Returns what the account now holds. */
     private long hold(IncomingAction action, long cost) {
-        freeBytes -= cost;
+        heldBytes += cost;
         costByCoop.merge(action.coop(), cost, (held, more) -> held + more == 0 ? null : held + more);
         Long held = costByAccount.merge(action.account(), cost, (old, more) -> old + more == 0 ? null : old + more);
         return held == null ? 0 : held;
@@ -94,38 +90,50 @@ final class Backlog {
     private static List<FairShare> pathOf(Outgoing outgoing) {
         IncomingAction action = outgoing.action;
         var coop = new FairShare(action.coop(), (double) Math.max(1, action.coopWeight()));
-        return outgoing.isBulk ? List.of(coop, BULK, FairShare.equal(action.account())) : List.of(coop, MODEST, MODEST);
+        FairShare copy = action.isRepeat() ? MINOR : MAJOR;
+        return outgoing.isBulk ? List.of(copy, coop, MINOR, FairShare.equal(action.account())) : List.of(copy, coop, MAJOR, MAJOR);
     }
 
     /** Whether an action waits, and the pace lets it go. */
     boolean hasDue(long nowMillis) {
-        if (lines.isEmpty()) {
-            return false;
-        }
-        double gain = Math.pow(TARGET_UNAPPLIED_MILLIS / Math.max(1, unappliedMillis), 2);
-        double perSecond = gain * (LEAST_COST_PER_SECOND + settledCost.perSecond(nowMillis));
-        return pace.refill(nowMillis, perSecond, perSecond * Mempool.REVIEW_MILLIS / 1000) > 0;
+        return !lines.isEmpty() && pace.refill(nowMillis, costPerSecond, costPerSecond / 1000 * SWEEP_MILLIS) > 0;
     }
 
-    /** What is settled already, or is in the graph by another's hand, costs its share nothing. */
-    Outgoing remove(SeenCache sightings) {
-        Outgoing next = lines.remove();
-        if (!next.isSettled && !sightings.contain(next.item)) {
-            lines.charge(pathOf(next), (double) next.action.cost());
-            pace.spend(next.action.cost());
-        }
-        return next;
+    Outgoing remove() {
+        return lines.remove();
+    }
+
+    /** For an action that was removed and is to be carried. One that another node has brought already costs nothing. */
+    void charge(Outgoing outgoing, long nowMillis) {
+        lines.charge(pathOf(outgoing), (double) outgoing.action.cost());
+        pace.spend(outgoing.action.cost());
+        ownCost.add(nowMillis, outgoing.action.cost());
+    }
+
+    void sawPayload(Payload payload, long nowMillis) {
+        networkCost.add(nowMillis, payload.sizeBytes() + payload.count() * IncomingAction.OVERHEAD_BYTES);
+    }
+
+    void review(long nowMillis, long lagNowMillis, int seats) {
+        // The lag comes and goes with each block, so its peaks are kept, and fade.
+        double faded = lagMillis * Math.exp((double) (reviewedMillis - nowMillis) / LATE_MILLIS);
+        lagMillis = Math.max(faded, (double) lagNowMillis);
+        reviewedMillis = nowMillis;
+
+        // All nodes speed up or slow down in proportion, so each keeps the part that its clients asked for. One with
+        // few clients starts from half an equal part, so that a flood elsewhere does not hold it back.
+        double leastPerSecond = networkCost.perSecond(nowMillis) / (2 * seats) + MODEST_BYTES;
+        double gain = LATE_MILLIS / Math.max(1, lagMillis);
+        costPerSecond = gain > 2 ? Long.MAX_VALUE : gain * Math.max(ownCost.perSecond(nowMillis), leastPerSecond);
+        admission = newAdmission(nowMillis);
     }
 
     /**
      * A share may hold only as much as its parent has left (Choudhury and Hahne's dynamic threshold). So the greedy get
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
-    void review(long nowMillis, long unappliedNowMillis) {
-        double faded = unappliedMillis * Math.exp((reviewedMillis - nowMillis) / FADE_MILLIS);
-        unappliedMillis = Math.max(faded, (double) unappliedNowMillis);
-        reviewedMillis = nowMillis;
-
+    private AdmissionPolicy newAdmission(long nowMillis) {
+        long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();
         Set<Long> lateSenders = new HashSet<>();
         lines.forEachHead(head -> {
@@ -146,6 +154,6 @@ final class Backlog {
             accounts.put(
                     account, isFull ? Pressure.FULL : lateSenders.contains(account) ? Pressure.LATE : Pressure.NONE);
         });
-        admission = new AdmissionPolicy(freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, coops, accounts);
+        return new AdmissionPolicy(freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, coops, accounts);
     }
 }

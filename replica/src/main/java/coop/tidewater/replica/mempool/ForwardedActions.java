@@ -1,5 +1,7 @@
 package coop.tidewater.replica.mempool;
 
+import java.util.Set;
+import coop.tidewater.replica.wire.Message.ForwardBatch;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
@@ -15,7 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 
-/** Items that this node carries once, in its next event, with no further duty: peers' parcels, and proofs of forks. */
+/** Items that this node carries once, in its next event, with no further duty: peers' batchs, and proofs of forks. */
 public final class ForwardedActions {
     private final Peers peers;
     private final SendQueue sendQueue;
@@ -23,9 +25,9 @@ public final class ForwardedActions {
     private final Clock clock;
     private final Counters counters;
     private final Uplink uplink;
-    private final SeenCache sightings;
+    private final SeenCache seen;
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
-    private final IdentityHashMap<Message.ForwardBatch, Peer> senders = new IdentityHashMap<>();
+    private final IdentityHashMap<ForwardBatch, Peer> senders = new IdentityHashMap<>();
 
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
@@ -37,8 +39,8 @@ public final class ForwardedActions {
             Clock clock,
             Counters counters,
             Uplink uplink,
-            SeenCache sightings) {
-        this.sightings = sightings;
+            SeenCache seen) {
+        this.seen = seen;
         this.peers = peers;
         this.sendQueue = sendQueue;
         this.effects = effects;
@@ -47,58 +49,50 @@ public final class ForwardedActions {
         this.uplink = uplink;
     }
 
-    boolean isEmpty() {
-        return items.isEmpty();
-    }
-
     long sizeBytes() {
         return sizeBytes;
     }
 
-    boolean hasRoom() {
-        return sizeBytes < uplink.cargoBytesPerEvent();
-    }
-
     /** Whether the item is neither here nor in the graph. */
     boolean isNew(Item item) {
-        return !sightings.contain(item) && !items.contains(item);
+        return !seen.contain(item) && !items.contains(item);
     }
 
-    /** A bad signature in its event would have this node suspended, so it takes nobody's word for a parcel. */
-    public void askedToCarry(int peer, Message.ForwardBatch offered, boolean isAuthoring) {
-        Message.ForwardBatch parcel = offered.insists()
+    /** A bad signature in its event would have this node suspended, so it takes nobody's word for a batch. */
+    public void receive(int peer, ForwardBatch offered, boolean isCreating) {
+        ForwardBatch batch = offered.insists()
                 ? offered
-                : new Message.ForwardBatch(
+                : new ForwardBatch(
                         offered.number(),
                         offered.items().stream().filter(this::isNew).toList());
-        counters.add(Mark.ITEMS_MERGED, offered.items().size() - parcel.items().size());
-        if (parcel.items().isEmpty()) {
+        counters.add(Mark.ITEMS_MERGED, offered.items().size() - batch.items().size());
+        if (batch.items().isEmpty()) {
             return;
         }
         Peer sender = peers.get(peer);
         long now = clock.nowMillis();
         boolean isHeard = !sender.isDeclined(now) && !peers.reputation().isSuspect(peer, Role.SENDER);
-        if (isHeard && isAuthoring && hasRoom() && parcel.sizeBytes() <= uplink.maxParcelBytes()) {
-            sizeBytes += parcel.sizeBytes();
-            senders.put(parcel, sender);
-            effects.screen(parcel);
+        if (isHeard && isCreating && sizeBytes < uplink.hospitableBytes() && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES) {
+            sizeBytes += batch.sizeBytes();
+            senders.put(batch, sender);
+            effects.screen(batch);
         } else {
             if (isHeard) {
                 sender.declineUntil(now + uplink.eventMillis());
             }
             counters.add(Mark.PARCELS_DECLINED);
-            sendQueue.send(peer, new Message.Declined(parcel.number()));
+            sendQueue.send(peer, new Message.Declined(batch.number()));
         }
     }
 
-    public void screened(Message.ForwardBatch parcel, List<Item> wellSigned) {
-        sizeBytes -= parcel.sizeBytes();
+    public void screened(ForwardBatch batch, List<Item> wellSigned) {
+        sizeBytes -= batch.sizeBytes();
         // Another copy may have left in an event while this one was being checked.
-        wellSigned.stream().filter(item -> parcel.insists() || isNew(item)).forEach(this::add);
-        Peer sender = senders.remove(parcel);
-        if (sender != null && wellSigned.size() < parcel.items().size()) {
+        wellSigned.stream().filter(item -> batch.insists() || isNew(item)).forEach(this::add);
+        Peer sender = senders.remove(batch);
+        if (sender != null && wellSigned.size() < batch.items().size()) {
             peers.reputation()
-                    .report(sender.id, Offence.BAD_SIGNATURE, parcel.items().size());
+                    .report(sender.id, Offence.BAD_SIGNATURE, batch.items().size());
             counters.add(Mark.PARCELS_SPOILED);
         }
     }
@@ -108,7 +102,7 @@ public final class ForwardedActions {
     }
 
     /** Moves items until they reach {@code enoughBytes}, but never more than {@code maxBytes}. Returns their size. */
-    long unload(List<Item> payload, long enoughBytes, long maxBytes) {
+    long unload(Set<Item> payload, long enoughBytes, long maxBytes) {
         long bytes = 0;
         while (!items.isEmpty()
                 && bytes < enoughBytes

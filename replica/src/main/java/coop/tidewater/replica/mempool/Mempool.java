@@ -1,6 +1,12 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
+import java.util.List;
+import java.util.LinkedHashSet;
+import static coop.tidewater.replica.Tuning.FORWARD_MILLIS;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.MAX_ATTEMPTS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
@@ -13,76 +19,65 @@ import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Tempo;
-import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
-import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gets clients' items into events. Every byte of an event is uploaded once for each peer, so among 300 nodes one link
- * carries only a few hundred actions a second; the surplus is handed on in parcels, for peers with room to carry. An
- * item is sent again until it is settled. Sending twice is harmless, because the ledger applies an action only once.
+ * Gets clients' actions into events. From the {@link Backlog} an action is kept for this node's next event while that has
+ * room, and otherwise goes to the {@link Forwarder}: every byte of an event is uploaded once for each peer, so among 300
+ * nodes one link carries only a few hundred actions a second. An action is sent again until it is settled. Sending twice
+ * is harmless, because the ledger applies an action only once.
  */
 public final class Mempool {
-    private static final int HAND_ON_MILLIS = 2;
-    static final int REVIEW_MILLIS = 50;
-    private static final int FULL_MILLIS = 500;
-
-    /** When rounds stall every carrier is full, so a declined parcel counts this many times more against the link. */
-    private static final long DECLINE_WEIGHT = 4;
-
-    /** Beyond this the item is left to its client, who is asking other nodes by now. */
-    private static final int MAX_ATTEMPTS = 8;
-
-    /** After so many carriers have declined it, a repeat goes the way of any other item. */
-    private static final int MAX_MEETINGS = 4;
-
     /**
      * Where the graph stands.
      *
-     * @param isAuthoring whether own events are going out, and so whether this node would see a carrier's
-     * @param unappliedMillis how long ordered work has been waiting for the ledger
+     * @param lagMillis how far the network's ledgers are behind the order
+     * @param isCreating whether own events are going out, and so whether this node would see a forwardee's
      * @param isLively tells the peers whose events are keeping up
      */
     public record View(
             Roster roster,
             long round,
             long certifiedRound,
-            long unappliedMillis,
-            boolean isAuthoring,
+            LongSupplier lagMillis,
+            boolean isCreating,
             Predicate<Peer> isLively) {}
 
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Clock clock;
     private final Counters counters;
-    private final Map<Item, Outgoing> unsettled = new HashMap<>();
-    private final Backlog backlog;
-
-    /** Let out of the backlog, for the next own event or parcel. */
-    private final ArrayDeque<Outgoing> queue = new ArrayDeque<>();
-
-    /** On their way to a {@link Rendezvous}. */
-    private final ArrayDeque<Outgoing> repeats = new ArrayDeque<>();
-
-    private final SeenCache sightings = new SeenCache();
-
-    private final Dispatches dispatches;
-    private final ForwardedActions cargo;
+    private final SeenCache seen = new SeenCache();
     private final Uplink uplink;
+    private final Backlog backlog;
+    private final Forwarder forwarder;
+    private final ForwardedActions forwarded;
+    private final Map<Item, Outgoing> unsettled = new HashMap<>();
 
-    private long unsettledBytes;
-    private long queuedBytes;
-    private long repeatBytes;
-    private long handOnMillis;
+    /** They have had their turn in the backlog, and came to nothing. */
+    private final ArrayDeque<Outgoing> again = new ArrayDeque<>();
+
+    /** For the next own event. */
+    private final ArrayDeque<Outgoing> kept = new ArrayDeque<>();
+
+    /** Seen in an event, and not yet settled, in the order of their rounds. */
+    private final ArrayDeque<Outgoing> inGraph = new ArrayDeque<>();
+
+    /** Their rounds have been certified. Their receipts are on the way to the clients, or else they are lost. */
+    private final ArrayDeque<Outgoing> passed = new ArrayDeque<>();
+
+    private long keptBytes;
+    private @Nullable View view;
+    private long forwardMillis;
     private long reviewMillis;
 
     public Mempool(
@@ -94,231 +89,195 @@ public final class Mempool {
             Tempo tempo,
             long memoryBytes) {
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.clock = clock;
         this.counters = counters;
-        this.dispatches = new Dispatches(peers, clock, counters, sightings, this::sendAgain);
         this.backlog = new Backlog(memoryBytes);
-        this.uplink = new Uplink(sendQueue.link(), tempo, clock);
-        this.cargo = new ForwardedActions(peers, sendQueue, effects, clock, counters, uplink, sightings);
+        this.uplink = new Uplink(sendQueue, tempo, clock);
+        this.forwarder = new Forwarder(peers, sendQueue, clock, counters, uplink, seen, this::await, again::addLast);
+        this.forwarded = new ForwardedActions(peers, sendQueue, effects, clock, counters, uplink, seen);
     }
 
     public Uplink uplink() {
         return uplink;
     }
 
-    public ForwardedActions cargo() {
-        return cargo;
+    public Forwarder forwarder() {
+        return forwarder;
     }
 
-    public long sizeBytes() {
-        return unsettledBytes;
-    }
-
-    public boolean hasPayload() {
-        return !backlog.isEmpty() || !queue.isEmpty() || !cargo.isEmpty();
+    public ForwardedActions forwarded() {
+        return forwarded;
     }
 
     public AdmissionPolicy admission() {
         return backlog.admission();
     }
 
+    public long sizeBytes() {
+        return backlog.heldBytes();
+    }
+
+    public boolean hasPayload() {
+        return !(backlog.isEmpty() && again.isEmpty() && kept.isEmpty() && forwarded.sizeBytes() == 0);
+    }
+
     /** For an action that the {@link #admission} lets in. */
     public void add(IncomingAction action) {
-        unsettled.computeIfAbsent(action.item(), item -> {
-            unsettledBytes += item.encodedBytes();
-            return backlog.add(action, clock.nowMillis());
-        });
-    }
-
-    /** Lets out only what can leave soon, since from here on nobody can be overtaken. */
-    private void release() {
-        while (backlog.hasDue(clock.nowMillis()) && queuedBytes + repeatBytes < uplink.readyBytes()) {
-            Outgoing next = backlog.remove(sightings);
-            next.meetingsLeft = next.action.isRepeat() ? MAX_MEETINGS : 0;
-            if (!next.isSettled) {
-                lineFor(next).addLast(next);
-            }
-        }
-    }
-
-    /** The caller puts the item in it. */
-    private ArrayDeque<Outgoing> lineFor(Outgoing outgoing) {
-        if (outgoing.meetingsLeft > 0) {
-            repeatBytes += outgoing.item.encodedBytes();
-            return repeats;
-        }
-        queuedBytes += outgoing.item.encodedBytes();
-        return queue;
-    }
-
-    private void requeue(Outgoing outgoing) {
-        lineFor(outgoing).addFirst(outgoing);
+        unsettled.computeIfAbsent(action.item(), _ -> backlog.add(action, clock.nowMillis()));
     }
 
     public void settle(Item item) {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
             outgoing.isSettled = true;
-            sendQueue.sentToClients(CLIENT_BYTES_PER_ACTION);
-            backlog.settled(outgoing.action, clock.nowMillis());
-            unsettledBytes -= item.encodedBytes();
+            backlog.settled(outgoing.action);
+            uplink.answeredClient();
         }
     }
 
-    /** The payload of the next own event: what was promised to peers, then what clients brought. */
-    public Payload take(int maxBytes, long round) {
-        release();
+    /** The payload of the next own event: what was promised to peers, what was kept, and what no peer has room for. */
+    public Payload take(int maxBytes) {
+        if (view != null) {
+            distribute(view);
+        }
         long roomBytes = uplink.roomBytes();
-        var items = new ArrayList<Item>();
-        long bytes = cargo.unload(items, roomBytes, maxBytes);
-        List<Outgoing> own = dequeue(roomBytes - bytes, maxBytes - bytes, Integer.MAX_VALUE);
-        own.forEach(outgoing -> items.add(outgoing.item));
-        dispatches.inOwnEvent(own, round);
-        Payload payload = Payload.of(items);
+        var items = new LinkedHashSet<Item>();
+        long bytes = forwarded.unload(items, roomBytes, maxBytes);
+        releaseKept();
+        for (Outgoing next; bytes < roomBytes && (next = next()) != null; ) {
+            bytes += next.item.encodedBytes();
+            if (bytes > maxBytes) {
+                again.addFirst(next);
+                break;
+            }
+            items.add(next.item);
+            await(next);
+        }
+        Payload payload = Payload.of(List.copyOf(items));
         // Now, since copies keep coming while the event waits for the disk.
-        sightings.note(payload);
+        seen.note(payload);
         uplink.spend(payload.sizeBytes());
         counters.add(Mark.ITEMS_CARRIED, payload.count());
         return payload;
     }
 
-    /** Takes items until they reach {@code enoughBytes}, but never more than {@code maxBytes}. */
-    private List<Outgoing> dequeue(long enoughBytes, long maxBytes, int maxCount) {
-        var taken = new ArrayList<Outgoing>();
-        long bytes = 0;
-        while (!queue.isEmpty()
-                && bytes < enoughBytes
-                && taken.size() < maxCount
-                && bytes + queue.getFirst().item.encodedBytes() <= maxBytes) {
-            Outgoing next = queue.removeFirst();
-            queuedBytes -= next.item.encodedBytes();
-            if (!next.insists && sightings.contain(next.item)) {
-                dispatches.watch(next);
-            } else if (!next.isSettled) {
-                taken.add(next);
-                bytes += next.item.encodedBytes();
-            }
-        }
-        return taken;
-    }
-
     public void admitted(Peer creator, Event event) {
-        creator.loadBytes.add(clock.nowMillis(), event.payload().sizeBytes());
         uplink.sawPayload(event.payload().sizeBytes());
-
+        backlog.sawPayload(event.payload(), clock.nowMillis());
         if (creator.id != peers.self()) {
-            sightings.note(event.payload());
-        }
-    }
-
-    public void declined(int peer, long number) {
-        for (Outgoing outgoing : dispatches.recall(peer, number).reversed()) {
-            peers.get(peer).fullUntil(clock.nowMillis() + FULL_MILLIS);
-            uplink.spendOnParcel(DECLINE_WEIGHT * outgoing.item.encodedBytes());
-            requeue(outgoing);
+            seen.note(event.payload());
+            forwarder.admitted(creator, event.payload());
         }
     }
 
     /** The epoch has ended, and with it every round that was not certified. */
     public void sendAllAgain() {
-        sightings.forget();
-        dispatches.giveAllBack();
+        seen.forget();
+        again.addAll(passed);
+        again.addAll(inGraph);
+        passed.clear();
+        inGraph.clear();
+        forwarder.recallAll();
     }
 
-    private void sendAgain(Outgoing outgoing) {
-        if (outgoing.isSettled) {
-            return;
-        }
-        if (++outgoing.attempts == MAX_ATTEMPTS) {
-            counters.add(Mark.ITEMS_ABANDONED);
-            settle(outgoing.item);
-            return;
-        }
-        counters.add(Mark.ITEMS_SENT_AGAIN);
-
-        outgoing.meetingsLeft = 0;
-        // A node that is only following blocks sees no events, but its carriers do.
-        outgoing.insists = sightings.contain(outgoing.item) || outgoing.attempts > 1;
-        requeue(outgoing);
-    }
-
+    /** Returns when to call again. */
     public long tick(View view) {
         long now = clock.nowMillis();
+        this.view = view;
         if (now >= reviewMillis) {
-            reviewMillis = now + REVIEW_MILLIS;
-            dispatches.review(view);
-            backlog.review(now, view.unappliedMillis());
+            reviewMillis = now + SWEEP_MILLIS / 2;
+            long lagMillis = view.lagMillis().getAsLong();
+            backlog.review(now, lagMillis, view.roster().size());
+            forwarder.review(view);
+            findLost(view.certifiedRound(), lagMillis);
         }
-        release();
-        while (!repeats.isEmpty() && uplink.hasRoomForParcel()) {
-            repeatBytes -= repeats.getFirst().item.encodedBytes();
-            sendToMeet(repeats.removeFirst(), view);
-            release();
+        if (!view.isCreating()) {
+            releaseKept();
         }
-        long keptBytes = view.isAuthoring() ? uplink.comfortableBytesPerEvent() - cargo.sizeBytes() : 0;
-        if (queue.isEmpty() || queuedBytes <= keptBytes) {
-            return backlog.isEmpty() ? Long.MAX_VALUE : now + HAND_ON_MILLIS;
+        if (now >= forwardMillis && !(backlog.isEmpty() && again.isEmpty())) {
+            forwardMillis = now + FORWARD_MILLIS;
+            distribute(view);
         }
-        if (now >= handOnMillis) {
-            handOnMillis = now + HAND_ON_MILLIS;
-            while (!queue.isEmpty() && queuedBytes > keptBytes && uplink.hasRoomForParcel() && handOn(view)) {
-                // Parcels are small, so that no carrier's event is held up by one.
-                release();
+        return backlog.isEmpty() && again.isEmpty() ? Long.MAX_VALUE : forwardMillis;
+    }
+
+    /** Takes out only what has somewhere to go, since from here on nobody can be overtaken. */
+    private void distribute(View view) {
+        long keptRoomBytes = view.isCreating() ? uplink.comfortableBytes() - forwarded.sizeBytes() : 0;
+        for (Outgoing next; (next = next()) != null; ) {
+            Forwarder.Meeting meeting = forwarder.meet(next, view);
+            if (meeting == Forwarder.Meeting.ELSEWHERE) {
+                continue;
+            }
+            if (keptBytes < keptRoomBytes + (meeting == Forwarder.Meeting.HERE ? uplink.batchBytes() : 0)) {
+                kept.addLast(next);
+                keptBytes += next.item.encodedBytes();
+            } else if (!forwarder.forward(next, view)) {
+                again.addFirst(next);
+                break;
             }
         }
-        return handOnMillis;
+        forwarder.flush();
     }
 
-    private void sendToMeet(Outgoing repeat, View view) {
-        if (repeat.isSettled || !cargo.isNew(repeat.item)) {
-            dispatches.watch(repeat);
-            return;
+    /** The next action that needs carrying, if the pace lets one go. */
+    private @Nullable Outgoing next() {
+        while (!again.isEmpty() || backlog.hasDue(clock.nowMillis())) {
+            boolean isFirstTry = again.isEmpty();
+            Outgoing next = isFirstTry ? backlog.remove() : again.removeFirst();
+            if (next.isSettled) {
+                continue;
+            }
+            if (next.insists || forwarded.isNew(next.item)) {
+                if (isFirstTry) {
+                    backlog.charge(next, clock.nowMillis());
+                }
+                return next;
+            }
+            counters.add(Mark.ITEMS_SIGHTED);
+            await(next);
         }
-        OptionalInt carrier = Rendezvous.of(
-                repeat.item,
-                --repeat.meetingsLeft,
-                view.roster(),
-                id -> id == peers.self() ? view.isAuthoring() : isFit(peers.get(id), view));
-        if (carrier.isPresent() && carrier.getAsInt() != peers.self()) {
-            send(List.of(repeat), peers.get(carrier.getAsInt()), view);
-        } else if (carrier.isPresent() && cargo.hasRoom()) {
-            cargo.add(repeat.item);
-            dispatches.inOwnEvent(List.of(repeat), view.round());
-        } else {
-            requeue(repeat);
-        }
+        return null;
     }
 
-    private boolean handOn(View view) {
+    private void releaseKept() {
+        while (!kept.isEmpty()) {
+            again.addFirst(kept.removeLast());
+        }
+        keptBytes = 0;
+    }
+
+    private void await(Outgoing outgoing) {
+        outgoing.round = view == null ? 0 : view.round();
+        inGraph.addLast(outgoing);
+    }
+
+    /** The wait is counted in rounds first, so that a slow network is not sent everything twice. */
+    private void findLost(long certifiedRound, long lagMillis) {
         long now = clock.nowMillis();
-        Peer carrier = peers.choose(
-                peer -> !peer.isFull(now) && isFit(peer, view) && !uplink.isFull(peer.loadBytes.perSecond(now)),
-                peer -> peer.roundTripMillis() / 2.0 + uplink.delayMillis(peer.loadBytes.perSecond(now)));
-        if (carrier == null) {
-            return false;
+        while (!inGraph.isEmpty() && inGraph.getFirst().round + FRESH_ROUNDS < certifiedRound) {
+            inGraph.getFirst().passedMillis = now;
+            passed.addLast(inGraph.removeFirst());
         }
-        List<Outgoing> items = dequeue(uplink.parcelBytes(), Long.MAX_VALUE, Message.ForwardBatch.MAX_ITEMS);
-        if (!items.isEmpty()) {
-            send(items, carrier, view);
+        while (!passed.isEmpty()
+                && (passed.getFirst().isSettled || now - passed.getFirst().passedMillis > LATE_MILLIS + lagMillis)) {
+            Outgoing lost = passed.removeFirst();
+            if (lost.isSettled) {
+                continue;
+            }
+            if (++lost.attempts >= MAX_ATTEMPTS) {
+                counters.add(Mark.ITEMS_ABANDONED);
+                settle(lost.item);
+                continue;
+            }
+            counters.add(Mark.ITEMS_SENT_AGAIN);
+            if (lost.forwardee != null) {
+                peers.reputation().report(lost.forwardee.id, Offence.LOST_FORWARD);
+                lost.forwardee = null;
+            }
+            // A liar may have shown it in an event that nobody builds on.
+            lost.insists = true;
+            again.addLast(lost);
         }
-        return true;
-    }
-
-    private boolean isFit(Peer carrier, View view) {
-        return carrier.isConnected()
-                && !peers.reputation().isSuspect(carrier.id, Role.FORWARDEE)
-                && view.isLively().test(carrier);
-    }
-
-    private void send(List<Outgoing> items, Peer carrier, View view) {
-        var parcel = new Message.ForwardBatch(
-                dispatches.inParcel(items, carrier, view.round()),
-                items.stream().map(outgoing -> outgoing.item).toList(),
-                items.stream().anyMatch(outgoing -> outgoing.insists));
-        uplink.spendOnParcel(parcel.sizeBytes());
-        carrier.loadBytes.add(clock.nowMillis(), parcel.sizeBytes());
-        sendQueue.send(carrier.id, parcel);
-        counters.add(Mark.ITEMS_HANDED_ON, items.size());
     }
 }

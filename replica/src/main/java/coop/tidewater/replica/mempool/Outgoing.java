@@ -2,8 +2,10 @@ package coop.tidewater.replica.mempool;
 
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.IncomingAction;
+import coop.tidewater.replica.peers.Peer;
+import org.jspecify.annotations.Nullable;
 
-/** A client's item, from when the {@link Mempool} takes it until it is settled. */
+/** A client's action, from when the {@link Mempool} takes it until it is settled. */
 final class Outgoing {
     final IncomingAction action;
     final Item item;
@@ -13,15 +15,19 @@ final class Outgoing {
 
     final long queuedMillis;
 
-    /** The times that it has left and come to nothing. A parcel that was declined does not count. */
+    /** The times that it has left and come to nothing. A batch that was declined does not count. */
     int attempts;
-
-    /** While there are any, it goes to a {@link Rendezvous}. */
-    int meetingsLeft;
 
     /** It is to be carried even if it has been seen in an event, since nothing came of that. */
     boolean insists;
 
+    @Nullable
+    Peer forwardee;
+
+    /** The graph's round when it was seen there, and the time when that round had been certified. */
+    long round;
+
+    long passedMillis;
     boolean isSettled;
 
     Outgoing(IncomingAction action, boolean isBulk, long queuedMillis) {

@@ -18,8 +18,7 @@ public final class Peer {
 
     public final int id;
 
-    /** The payload that its events have been carrying lately. */
-    public final Rate loadBytes = new Rate();
+    
 
     private final TokenBucket statuses = new TokenBucket();
 
@@ -48,8 +47,7 @@ public final class Peer {
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
 
-    /** Until then it has no room for parcels. */
-    private long fullUntilMillis;
+    
 
     /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
     private long declinedUntilMillis;
@@ -102,14 +100,6 @@ public final class Peer {
 
     public long pushedMillis() {
         return pushedMillis;
-    }
-
-    public void fullUntil(long millis) {
-        fullUntilMillis = millis;
-    }
-
-    public boolean isFull(long nowMillis) {
-        return nowMillis < fullUntilMillis;
     }
 
     public void declineUntil(long millis) {

@@ -93,6 +93,10 @@ public final class SendQueue {
         oldEvents.bytes = 0;
     }
 
+    public double clientShare() {
+        return shareOf(clientBytes);
+    }
+
     public double spareBytesPerSecond() {
         // A node with very many clients has those of a peer that is down, and is relieved only once that has caught up.
         double clientShare = Math.min(shareOf(clientBytes), (BUSY_LINK_SHARE - MIN_SPARE_SHARE) / 2);

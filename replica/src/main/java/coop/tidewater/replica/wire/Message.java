@@ -170,6 +170,9 @@ public sealed interface Message
     record ForwardBatch(long number, List<Item> items, boolean insists) implements Message {
         public static final int MAX_ITEMS = 1024;
 
+        /** No more is added to a batch of this size. */
+        public static final int FULL_BYTES = 64 << 10;
+
         public ForwardBatch(long number, List<Item> items) {
             this(number, items, false);
         }

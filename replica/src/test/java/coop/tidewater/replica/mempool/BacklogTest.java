@@ -48,7 +48,7 @@ class BacklogTest {
     void aLateLineRefusesCopiesAndBrakesItsBulkSenderAlone() {
         IntStream.range(0, 100).forEach(_ -> offer(action(1, 0, PAYMENT_BYTES, false)));
         accountsOfNext(50);
-        backlog.review(1_000, 0);
+        backlog.review(1_000, 0, 4);
 
         assertThat(refusedOf(2_000, 1, false)).isBetween(1L, 30L);
         assertThat(refusedOf(2_000, 1, true)).isEqualTo(2_000);
@@ -64,12 +64,12 @@ class BacklogTest {
         assertThat(leaveInASecond(0) + leaveInASecond(0)).isGreaterThan(3_900);
     }
 
-    private int leaveInASecond(long unappliedMillis) {
+    private int leaveInASecond(long lagMillis) {
         int count = 0;
         for (long endMillis = nowMillis + 1_000; nowMillis < endMillis; nowMillis += 10) {
-            backlog.review(nowMillis, unappliedMillis);
+            backlog.review(nowMillis, lagMillis, 4);
             for (; backlog.hasDue(nowMillis); count++) {
-                backlog.settled(backlog.remove(new SeenCache()).action, nowMillis);
+                backlog.settled(next().action);
             }
         }
         return count;
@@ -85,16 +85,22 @@ class BacklogTest {
     private List<Long> accountsOfNext(int count) {
         var accounts = new ArrayList<Long>();
         while (accounts.size() < count) {
-            accounts.add(backlog.remove(new SeenCache()).action.account());
+            accounts.add(next().action.account());
         }
         return accounts;
     }
 
-    private Submission offer(IncomingAction action) {
+    private Outgoing next() {
+ Outgoing next = backlog.remove();
+ backlog.charge(next, nowMillis);
+ return next;
+}
+
+ private Submission offer(IncomingAction action) {
         Submission verdict = backlog.admission().judge(action);
         if (verdict == Submission.TAKEN) {
             backlog.add(action, nowMillis);
-            backlog.review(nowMillis, 0);
+            backlog.review(nowMillis, 0, 4);
         }
         return verdict;
     }

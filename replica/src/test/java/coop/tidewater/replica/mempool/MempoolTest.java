@@ -19,8 +19,8 @@ class MempoolTest {
         List<Item> items = List.of(item(1));
         var carried = new ArrayList<Integer>();
         for (boolean insists : List.of(false, false, true)) {
-            mempool.cargo().screened(new Message.ForwardBatch(0, items, insists), items);
-            carried.add(mempool.take(Item.MAX_BYTES, 0).count());
+            mempool.forwarded().screened(new Message.ForwardBatch(0, items, insists), items);
+            carried.add(mempool.take(Item.MAX_BYTES).count());
         }
 
         assertThat(carried).containsExactly(1, 0, 1);

@@ -1,0 +1,262 @@
+package coop.tidewater.replica.mempool;
+
+import static coop.tidewater.replica.Tuning.CANDIDATES;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Offence.Role;
+import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.Rate;
+import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.wire.Message.ForwardBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands actions to peers whose events have room, and follows them until they show up there. A forwardee gives credit by
+ * its events: it is trusted with one batch at first, and with more as it delivers. So credit takes no messages, cannot be
+ * claimed falsely, and a dead or lying forwardee swallows little.
+ */
+public final class Forwarder {
+    /** Where the copies of a repeated action meet. */
+    enum Meeting {
+        NOWHERE,
+        HERE,
+        ELSEWHERE
+    }
+
+    private record Batch(long number, List<Outgoing> actions, long bytes, long sentMillis) {}
+
+    private static final class Forwardee {
+        final Peer peer;
+        final Rate loadBytes = new Rate();
+        final List<Batch> unseen = new ArrayList<>();
+        List<Outgoing> draft = new ArrayList<>();
+        long draftBytes;
+        long unseenBytes;
+
+        /** What it has delivered since it last failed, up to what two of its events can hold. */
+        long creditBytes;
+
+        long fullUntilMillis;
+
+        /** Of an action that it is blamed for, or 0. */
+        long overdueTag;
+
+        Forwardee(Peer peer) {
+            this.peer = peer;
+        }
+    }
+
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final Counters counters;
+    private final Uplink uplink;
+    private final SeenCache seen;
+    private final Consumer<Outgoing> delivered;
+    private final Consumer<Outgoing> givenBack;
+    private final Map<Integer, Forwardee> forwardees = new LinkedHashMap<>();
+    private final Set<Forwardee> drafting = new LinkedHashSet<>();
+    private @Nullable Forwardee chosen;
+    private long batchesSent;
+
+    Forwarder(
+            Peers peers,
+            SendQueue sendQueue,
+            Clock clock,
+            Counters counters,
+            Uplink uplink,
+            SeenCache seen,
+            Consumer<Outgoing> delivered,
+            Consumer<Outgoing> givenBack) {
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.counters = counters;
+        this.uplink = uplink;
+        this.seen = seen;
+        this.delivered = delivered;
+        this.givenBack = givenBack;
+    }
+
+    /**
+     * A client without a receipt asks several nodes at once, and none of them can have seen the others' events yet. So each
+     * hands a repeat to the same forwardee, drawn from the action itself. If they disagree about who is fit, that costs a copy.
+     */
+    Meeting meet(Outgoing action, Mempool.View view) {
+        if (!action.action.isRepeat() || action.attempts > 0) {
+            return Meeting.NOWHERE;
+        }
+        var draws = new SplittableRandom(action.item.tag());
+        for (int draw = 0; draw < CANDIDATES; draw++) {
+            int id = view.roster().seat(draws.nextInt(view.roster().size())).id();
+            if (id == peers.self() && view.isCreating()) {
+                return Meeting.HERE;
+            }
+            // A batch beyond its credit, so that other forwarding does not make the nodes disagree.
+            if (id != peers.self() && isFit(of(peers.get(id)), 2 * uplink.batchBytes(), view)) {
+                add(action, of(peers.get(id)));
+                return Meeting.ELSEWHERE;
+            }
+        }
+        return Meeting.NOWHERE;
+    }
+
+    /** False if no peer has both room and credit. */
+    boolean forward(Outgoing action, Mempool.View view) {
+        if (chosen == null || chosen.draftBytes == 0) {
+            long now = clock.nowMillis();
+            // What has been lost once goes to a forwardee that has delivered, if there is one.
+            int doubtMillis = action.attempts > 0 ? SLOW_MILLIS : uplink.eventMillis() / 4;
+            Peer best = peers.choose(
+                    peer -> isFit(of(peer), 1, view) && !uplink.isFull(of(peer).loadBytes.perSecond(now)),
+                    peer -> peer.roundTripMillis() / 2.0
+                            + uplink.delayMillis(of(peer).loadBytes.perSecond(now))
+                            + (of(peer).creditBytes == 0 ? doubtMillis : 0));
+            if (best == null) {
+                return false;
+            }
+            chosen = of(best);
+        }
+        add(action, chosen);
+        return true;
+    }
+
+    private boolean isFit(Forwardee to, long overdraftBytes, Mempool.View view) {
+        return to.unseenBytes < to.creditBytes + overdraftBytes
+                && clock.nowMillis() >= to.fullUntilMillis
+                && to.peer.isConnected()
+                && !peers.reputation().isSuspect(to.peer.id, Role.FORWARDEE)
+                && view.isLively().test(to.peer);
+    }
+
+    /** Batches are small, so that no forwardee's event is held up by one. */
+    private void add(Outgoing action, Forwardee to) {
+        to.draft.add(action);
+        to.draftBytes += action.item.encodedBytes();
+        drafting.add(to);
+        if (to.draftBytes >= uplink.batchBytes() || to.draft.size() == ForwardBatch.MAX_ITEMS) {
+            send(to);
+        }
+    }
+
+    void flush() {
+        drafting.stream().filter(to -> to.draftBytes > 0).forEach(this::send);
+        drafting.clear();
+    }
+
+    private void send(Forwardee to) {
+        var batch = new Batch(++batchesSent, to.draft, to.draftBytes, clock.nowMillis());
+        to.draft = new ArrayList<>();
+        to.draftBytes = 0;
+        to.unseen.add(batch);
+        to.unseenBytes += batch.bytes;
+        to.loadBytes.add(clock.nowMillis(), batch.bytes);
+        sendQueue.send(
+                to.peer.id,
+                new ForwardBatch(
+                        batch.number,
+                        batch.actions.stream().map(action -> action.item).toList(),
+                        batch.actions.stream().anyMatch(action -> action.insists)));
+        counters.add(Mark.ITEMS_HANDED_ON, batch.actions.size());
+    }
+
+    /** The payload is already in the {@link SeenCache}. */
+    void admitted(Peer creator, Payload payload) {
+        Forwardee from = of(creator);
+        from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
+        from.unseen.removeIf(batch -> hasShownUp(batch) && credit(from, batch));
+        if (from.overdueTag != 0 && Arrays.stream(payload.tags()).anyMatch(tag -> tag == from.overdueTag)) {
+            peers.reputation().withdraw(creator.id, Offence.LOST_FORWARD, 1);
+            from.overdueTag = 0;
+        }
+    }
+
+    /** Other senders have used up the room that its events seemed to have. */
+    public void declined(int peer, long number) {
+        Forwardee from = of(peers.get(peer));
+        if (from.unseen.removeIf(batch -> batch.number == number && recall(from, batch))) {
+            from.fullUntilMillis = clock.nowMillis() + LATE_MILLIS;
+        }
+    }
+
+    void recallAll() {
+        forwardees.values().forEach(from -> from.unseen.removeIf(batch -> recall(from, batch)));
+    }
+
+    /** A forwardee is blamed only if most peers' events have been coming, so that the fault is not this node's or the network's. */
+    void review(Mempool.View view) {
+        long now = clock.nowMillis();
+        long patienceMillis = Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+        for (Forwardee from : forwardees.values()) {
+            from.unseen.removeIf(batch -> {
+                long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), LATE_MILLIS);
+                boolean isDue = now > arrivedMillis + patienceMillis;
+                // A node that only follows blocks sees no events, and must take the batch for delivered.
+                if (hasShownUp(batch) || (isDue && !view.isCreating())) {
+                    return credit(from, batch);
+                }
+                return (!from.peer.isConnected() || (isDue && haveMostPushedSince(arrivedMillis + patienceMillis / 2, view)))
+                        && blame(from, batch);
+            });
+        }
+    }
+
+    private boolean haveMostPushedSince(long millis, Mempool.View view) {
+        long pushers = peers.seated().stream()
+                .filter(peer -> peer.pushedMillis() > millis)
+                .count();
+        return pushers > view.roster().tolerated();
+    }
+
+    private boolean hasShownUp(Batch batch) {
+        return batch.actions.stream().allMatch(action -> action.isSettled || seen.contain(action.item));
+    }
+
+    // Each of these ends a batch, and returns true.
+
+    private boolean credit(Forwardee from, Batch batch) {
+        from.unseenBytes -= batch.bytes;
+        from.creditBytes = Math.min(from.creditBytes + batch.bytes, 2 * uplink.comfortableBytesOfPeer());
+        batch.actions.forEach(action -> action.forwardee = from.peer);
+        batch.actions.forEach(delivered);
+        return true;
+    }
+
+    private boolean blame(Forwardee from, Batch batch) {
+        if (!peers.reputation().isSuspect(from.peer.id, Role.FORWARDEE)) {
+            peers.reputation().report(from.peer.id, Offence.LOST_FORWARD);
+            from.overdueTag = batch.actions.getLast().item.tag();
+        }
+        counters.add(Mark.ITEMS_SENT_AGAIN, batch.actions.size());
+        batch.actions.forEach(action -> action.attempts++);
+        return recall(from, batch);
+    }
+
+    private boolean recall(Forwardee from, Batch batch) {
+        from.unseenBytes -= batch.bytes;
+        from.creditBytes = 0;
+        batch.actions.forEach(givenBack);
+        return true;
+    }
+
+    private Forwardee of(Peer peer) {
+        return forwardees.computeIfAbsent(peer.id, _ -> new Forwardee(peer));
+    }
+}
