@@ -164,7 +164,7 @@ public final class Certifier {
 
     /**
      * How far the network's ledgers are behind the order. A block that peers have certified shows only that this node is slow.
-     * The wait for a certificate counts half, since most of it is distance.
+     * The wait for a certificate counts for a third, since most of it is distance.
      */
     public long lagMillis(long networkHeight) {
         long height = certified().height();
@@ -172,7 +172,7 @@ public final class Certifier {
         for (Pending block : pending) {
             boolean isOwnWork = block.applied == null && networkHeight <= certified().height();
             if (++height > networkHeight) {
-                lagMillis = Math.max(lagMillis, (clock.nowMillis() - block.beganMillis) / (isOwnWork ? 1 : 2));
+                lagMillis = Math.max(lagMillis, (clock.nowMillis() - block.beganMillis) / (isOwnWork ? 1 : 3));
             }
         }
         return lagMillis;

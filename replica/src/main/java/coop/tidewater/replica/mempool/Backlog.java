@@ -1,6 +1,6 @@
 package coop.tidewater.replica.mempool;
 
-import coop.tidewater.protocol.event.Payload;
+import java.util.ArrayList;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
@@ -10,8 +10,6 @@ import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import coop.tidewater.replica.host.TokenBucket;
-import coop.tidewater.replica.peers.Rate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,14 +33,9 @@ final class Backlog {
     private final Map<Integer, Long> costByCoop = new HashMap<>();
     private final Map<Long, Long> costByAccount = new HashMap<>();
     private final Map<Long, Integer> coopsOfBulkSenders = new HashMap<>();
-    private final Rate ownCost = new Rate();
-    private final Rate networkCost = new Rate();
-    private final TokenBucket pace = new TokenBucket();
+    private final ReleaseWindow window = new ReleaseWindow();
     private final long budgetBytes;
     private long heldBytes;
-    private double lagMillis;
-    private double costPerSecond = Long.MAX_VALUE;
-    private long reviewedMillis;
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
 
     Backlog(long budgetBytes) {
@@ -72,7 +65,9 @@ final class Backlog {
         return outgoing;
     }
 
-    void settled(IncomingAction action) {
+    void settled(Outgoing outgoing) {
+        IncomingAction action = outgoing.action;
+        window.add(outgoing.isCharged ? -action.cost() : 0);
  if (hold(action, -action.cost()) <= MODEST_BYTES) {
             coopsOfBulkSenders.remove(action.account());
         }
@@ -94,9 +89,9 @@ final class Backlog {
         return outgoing.isBulk ? List.of(copy, coop, MINOR, FairShare.equal(action.account())) : List.of(copy, coop, MAJOR, MAJOR);
     }
 
-    /** Whether an action waits, and the pace lets it go. */
-    boolean hasDue(long nowMillis) {
-        return !lines.isEmpty() && pace.refill(nowMillis, costPerSecond, costPerSecond / 1000 * SWEEP_MILLIS) > 0;
+    /** Whether an action waits, and the window lets it go. */
+    boolean hasDue() {
+        return !lines.isEmpty() && window.isOpen();
     }
 
     Outgoing remove() {
@@ -104,45 +99,34 @@ final class Backlog {
     }
 
     /** For an action that was removed and is to be carried. One that another node has brought already costs nothing. */
-    void charge(Outgoing outgoing, long nowMillis) {
+    void charge(Outgoing outgoing) {
         lines.charge(pathOf(outgoing), (double) outgoing.action.cost());
-        pace.spend(outgoing.action.cost());
-        ownCost.add(nowMillis, outgoing.action.cost());
+        window.add(outgoing.action.cost());
+        outgoing.isCharged = true;
     }
 
-    void sawPayload(Payload payload, long nowMillis) {
-        networkCost.add(nowMillis, payload.sizeBytes() + payload.count() * IncomingAction.OVERHEAD_BYTES);
-    }
-
-    void review(long nowMillis, long lagNowMillis, int seats) {
-        // The lag comes and goes with each block, so its peaks are kept, and fade.
-        double faded = lagMillis * Math.exp((double) (reviewedMillis - nowMillis) / LATE_MILLIS);
-        lagMillis = Math.max(faded, (double) lagNowMillis);
-        reviewedMillis = nowMillis;
-
-        // All nodes speed up or slow down in proportion, so each keeps the part that its clients asked for. One with
-        // few clients starts from half an equal part, so that a flood elsewhere does not hold it back.
-        double leastPerSecond = networkCost.perSecond(nowMillis) / (2 * seats) + MODEST_BYTES;
-        double gain = LATE_MILLIS / Math.max(1, lagMillis);
-        costPerSecond = gain > 2 ? Long.MAX_VALUE : gain * Math.max(ownCost.perSecond(nowMillis), leastPerSecond);
-        admission = newAdmission(nowMillis);
+    void review(long nowMillis, long lagMillis) {
+        var heads = new ArrayList<Outgoing>();
+        lines.forEachHead(heads::add);
+        window.steer(nowMillis, lagMillis, heads.stream().anyMatch(head -> !head.isBulk && nowMillis - head.queuedMillis > SWEEP_MILLIS));
+        admission = newAdmission(heads.stream().filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS).toList());
     }
 
     /**
      * A share may hold only as much as its parent has left (Choudhury and Hahne's dynamic threshold). So the greedy get
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
-    private AdmissionPolicy newAdmission(long nowMillis) {
+    private AdmissionPolicy newAdmission(List<Outgoing> lateHeads) {
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();
         Set<Long> lateSenders = new HashSet<>();
-        lines.forEachHead(head -> {
-            if (nowMillis - head.queuedMillis > LATE_MILLIS && head.isBulk) {
+        for (Outgoing head : lateHeads) {
+            if (head.isBulk) {
                 lateSenders.add(head.action.account());
-            } else if (nowMillis - head.queuedMillis > LATE_MILLIS) {
+            } else {
                 coops.put(head.action.coop(), Pressure.LATE);
             }
-        });
+        }
         costByCoop.forEach((coop, held) -> {
             if (held >= freeBytes) {
                 coops.put(coop, Pressure.FULL);

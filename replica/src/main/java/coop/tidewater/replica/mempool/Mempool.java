@@ -130,7 +130,7 @@ public final class Mempool {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
             outgoing.isSettled = true;
-            backlog.settled(outgoing.action);
+            backlog.settled(outgoing);
             uplink.answeredClient();
         }
     }
@@ -163,7 +163,7 @@ public final class Mempool {
 
     public void admitted(Peer creator, Event event) {
         uplink.sawPayload(event.payload().sizeBytes());
-        backlog.sawPayload(event.payload(), clock.nowMillis());
+        
         if (creator.id != peers.self()) {
             seen.note(event.payload());
             forwarder.admitted(creator, event.payload());
@@ -187,7 +187,7 @@ public final class Mempool {
         if (now >= reviewMillis) {
             reviewMillis = now + SWEEP_MILLIS / 2;
             long lagMillis = view.lagMillis().getAsLong();
-            backlog.review(now, lagMillis, view.roster().size());
+            backlog.review(now, lagMillis);
             forwarder.review(view);
             findLost(view.certifiedRound(), lagMillis);
         }
@@ -220,17 +220,16 @@ public final class Mempool {
         forwarder.flush();
     }
 
-    /** The next action that needs carrying, if the pace lets one go. */
+    /** The next action that needs carrying, if the window lets one go. */
     private @Nullable Outgoing next() {
-        while (!again.isEmpty() || backlog.hasDue(clock.nowMillis())) {
-            boolean isFirstTry = again.isEmpty();
-            Outgoing next = isFirstTry ? backlog.remove() : again.removeFirst();
+        while (!again.isEmpty() || backlog.hasDue()) {
+            Outgoing next = again.isEmpty() ? backlog.remove() : again.removeFirst();
             if (next.isSettled) {
                 continue;
             }
             if (next.insists || forwarded.isNew(next.item)) {
-                if (isFirstTry) {
-                    backlog.charge(next, clock.nowMillis());
+                if (!next.isCharged) {
+ backlog.charge(next);
                 }
                 return next;
             }

@@ -28,6 +28,10 @@ final class Outgoing {
     long round;
 
     long passedMillis;
+    
+    /** It has counted against its share and the window. */
+    boolean isCharged;
+
     boolean isSettled;
 
     Outgoing(IncomingAction action, boolean isBulk, long queuedMillis) {

@@ -1,0 +1,40 @@
+package coop.tidewater.replica.mempool;
+
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+
+/**
+ * How much of this node's {@link Backlog} may be on its way at once. There is no limit until the ledgers fall behind the
+ * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag. All nodes
+ * see much the same lag and steer in proportion, so each keeps the part that its clients asked for.
+ */
+final class ReleaseWindow {
+    private double window = Double.POSITIVE_INFINITY;
+    private long underWay;
+    private long steeredMillis;
+
+    boolean isOpen() {
+        return underWay < window;
+    }
+
+    /** @param cost negative once it is settled */
+    void add(long cost) {
+        underWay += cost;
+    }
+
+    /** A node where only bulk senders wait aims at half the lag, and so gives way to nodes where the modest do. */
+    void steer(long nowMillis, long lagMillis, boolean doModestWait) {
+        double seconds = Math.min(nowMillis - steeredMillis, LATE_MILLIS) / 1000.0;
+        double targetMillis = doModestWait ? LATE_MILLIS : LATE_MILLIS / 2.0;
+        double error = Math.max(-1, 1 - lagMillis / targetMillis);
+        steeredMillis = nowMillis;
+        if (window == Double.POSITIVE_INFINITY) {
+            window = lagMillis > LATE_MILLIS ? Math.max(MODEST_BYTES, (double) underWay) : window;
+        } else if (error > 0 && underWay < window / 2) {
+            window = Double.POSITIVE_INFINITY;
+        } else if (error > 0 || (underWay > window / 2 && underWay < window * 1.25)) {
+            // Not while the last cut has yet to take effect, or a stall would shut the window for long after it.
+            window = Math.max(MODEST_BYTES, window * Math.pow(2, error * seconds));
+        }
+    }
+}
