@@ -262,7 +262,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
-                roster, round, certifier.certifiedRound(), () -> certifier.lagMillis(peers.honestHeight()), isCreating(), this::isLively);
+                roster, round, certifier.certifiedRound(), this::lagMillis, isCreating(), this::isLively);
         return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
     }
 
@@ -291,6 +291,11 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
+    /** Blocks that peers have certified show only that this node is slow, and part of any wait is distance. */
+    private long lagMillis() {
+        return Math.max(0, certifier.backlogMillisAbove(peers.honestHeight()) - peers.medianRoundTripMillis());
+    }
+
     private boolean isLively(Peer peer) {
         int seat = roster.creatorOf(peer.id);
         return graph.highestRound() < certifier.certifiedRound()

@@ -162,20 +162,13 @@ public final class Certifier {
         return pending.isEmpty() ? 0 : clock.nowMillis() - pending.getFirst().beganMillis;
     }
 
-    /**
-     * How far the network's ledgers are behind the order. A block that peers have certified shows only that this node is slow.
-     * The wait for a certificate counts for a third, since most of it is distance.
-     */
-    public long lagMillis(long networkHeight) {
-        long height = certified().height();
-        long lagMillis = 0;
-        for (Pending block : pending) {
-            boolean isOwnWork = block.applied == null && networkHeight <= certified().height();
-            if (++height > networkHeight) {
-                lagMillis = Math.max(lagMillis, (clock.nowMillis() - block.beganMillis) / (isOwnWork ? 1 : 3));
-            }
-        }
-        return lagMillis;
+    /** How long the oldest block above that height has waited for its certificate. */
+    public long backlogMillisAbove(long height) {
+        return pending.stream()
+                .skip(Math.max(0, height - certified().height()))
+                .mapToLong(block -> clock.nowMillis() - block.beganMillis)
+                .findFirst()
+                .orElse(0);
     }
 
     public int backlogBlocks() {

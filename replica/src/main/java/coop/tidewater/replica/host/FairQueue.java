@@ -76,6 +76,17 @@ public final class FairQueue<T> {
         return node.line.removeFirst();
     }
 
+    /** Takes the oldest item of a line that is not empty, out of turn. */
+    public T remove(List<FairShare> path) {
+        Node<T> node = root;
+        node.size--;
+        for (FairShare share : path) {
+            node = child(node, share);
+            node.size--;
+        }
+        return node.line.removeFirst();
+    }
+
     public void charge(List<FairShare> path, double cost) {
         Node<T> node = root;
         for (FairShare share : path) {

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.mempool;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.ArrayList;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -21,7 +23,8 @@ import java.util.Set;
  * queue forms here, where it is fair, and not in the graph or before the ledger, where everybody would stand in it.
  *
  * <p>Co-ops share by their weights. Within one, all accounts with little waiting stand in one line, oldest first, and
- * each bulk sender in a line of its own.
+  * each bulk sender in a line of its own. That divides half of what leaves. The other half goes to the oldest of all, or
+ * a co-op or a treasury that is busier than its weight would wait out the whole of an overload.
  */
 final class Backlog {
     /** First copies get twice the share of repeats, and the modest twice that of bulk senders: the mix of the peak. */
@@ -30,12 +33,17 @@ final class Backlog {
     private static final FairShare MINOR = FairShare.equal("minor");
 
     private final FairQueue<Outgoing> lines = new FairQueue<>();
+    private final SequencedSet<Outgoing> byAge = new LinkedHashSet<>();
     private final Map<Integer, Long> costByCoop = new HashMap<>();
     private final Map<Long, Long> costByAccount = new HashMap<>();
     private final Map<Long, Integer> coopsOfBulkSenders = new HashMap<>();
     private final ReleaseWindow window = new ReleaseWindow();
     private final long budgetBytes;
     private long heldBytes;
+
+    /** How much more has left by age than by shares. */
+    private long leadOfAge;
+
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
 
     Backlog(long budgetBytes) {
@@ -62,6 +70,7 @@ final class Backlog {
         }
         var outgoing = new Outgoing(action, isBulk, nowMillis);
         lines.add(pathOf(outgoing), outgoing);
+        byAge.add(outgoing);
         return outgoing;
     }
 
@@ -95,20 +104,26 @@ final class Backlog {
     }
 
     Outgoing remove() {
-        return lines.remove();
+        Outgoing next = leadOfAge < 0 ? lines.remove(pathOf(byAge.getFirst())) : lines.remove();
+        byAge.remove(next);
+        return next;
     }
 
     /** For an action that was removed and is to be carried. One that another node has brought already costs nothing. */
     void charge(Outgoing outgoing) {
-        lines.charge(pathOf(outgoing), (double) outgoing.action.cost());
-        window.add(outgoing.action.cost());
+        long cost = outgoing.action.cost();
+        boolean wasByAge = leadOfAge < 0;
+        leadOfAge += wasByAge ? cost : -cost;
+        lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
+        window.add(cost);
         outgoing.isCharged = true;
     }
 
     void review(long nowMillis, long lagMillis) {
         var heads = new ArrayList<Outgoing>();
         lines.forEachHead(heads::add);
-        window.steer(nowMillis, lagMillis, heads.stream().anyMatch(head -> !head.isBulk && nowMillis - head.queuedMillis > SWEEP_MILLIS));
+        long oldestMillis = heads.stream().filter(head -> !head.isBulk).mapToLong(head -> head.queuedMillis).min().orElse(nowMillis);
+        window.steer(nowMillis, lagMillis, nowMillis - oldestMillis);
         admission = newAdmission(heads.stream().filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS).toList());
     }
 

@@ -162,7 +162,7 @@ public final class Mempool {
     }
 
     public void admitted(Peer creator, Event event) {
-        uplink.sawPayload(event.payload().sizeBytes());
+        uplink.sawPayload(event.payload());
         
         if (creator.id != peers.self()) {
             seen.note(event.payload());

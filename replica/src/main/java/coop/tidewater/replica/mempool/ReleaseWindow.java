@@ -1,12 +1,12 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 
 /**
  * How much of this node's {@link Backlog} may be on its way at once. There is no limit until the ledgers fall behind the
- * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag. All nodes
- * see much the same lag and steer in proportion, so each keeps the part that its clients asked for.
+ * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag. 
  */
 final class ReleaseWindow {
     private double window = Double.POSITIVE_INFINITY;
@@ -22,11 +22,14 @@ final class ReleaseWindow {
         underWay += cost;
     }
 
-    /** A node where only bulk senders wait aims at half the lag, and so gives way to nodes where the modest do. */
-    void steer(long nowMillis, long lagMillis, boolean doModestWait) {
+    /**
+     * The longer its modest senders have waited, the more lag a node puts up with, so that others give way to it. That
+     * serves the oldest first across all nodes, and keeps the lag short when only bulk senders wait.
+     */
+    void steer(long nowMillis, long lagMillis, long waitedMillis) {
         double seconds = Math.min(nowMillis - steeredMillis, LATE_MILLIS) / 1000.0;
-        double targetMillis = doModestWait ? LATE_MILLIS : LATE_MILLIS / 2.0;
-        double error = Math.max(-1, 1 - lagMillis / targetMillis);
+        double targetMillis = LATE_MILLIS / 2.0 * (1 + Math.sqrt((double) waitedMillis / STUCK_MILLIS));
+        double error = Math.clamp((targetMillis - lagMillis) / LATE_MILLIS, -1, 1);
         steeredMillis = nowMillis;
         if (window == Double.POSITIVE_INFINITY) {
             window = lagMillis > LATE_MILLIS ? Math.max(MODEST_BYTES, (double) underWay) : window;

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import coop.tidewater.protocol.event.Payload;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.PAYLOAD_SHARE;
@@ -20,7 +21,8 @@ public final class Uplink {
     private final Clock clock;
     private final TokenBucket payloadBytes = new TokenBucket();
     private final Rate networkBytes = new Rate();
-    private int listeners = 1;
+    private final Rate networkActions = new Rate();
+ private int listeners = 1;
     private long creators = 1;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
@@ -40,8 +42,9 @@ public final class Uplink {
         return tempo.eventMillis();
     }
 
-    void sawPayload(long bytes) {
-        networkBytes.add(clock.nowMillis(), bytes);
+    void sawPayload(Payload payload) {
+ networkBytes.add(clock.nowMillis(), payload.sizeBytes());
+ networkActions.add(clock.nowMillis(), payload.count());
     }
 
     void answeredClient() {
@@ -94,9 +97,11 @@ public final class Uplink {
         return Math.clamp((1 + COMFORTABLE_SHARE) * meanShare, COMFORTABLE_SHARE, PAYLOAD_SHARE);
     }
 
-    /** Only this node can answer its clients, while any can carry their actions. */
+    /** Only this node can answer its clients, while any can carry their actions. So with more than most it carries less. */
     private double ownPart(double share) {
-        return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - sendQueue.clientShare());
+        double meanClientBytes = networkActions.perSecond(clock.nowMillis()) * CLIENT_BYTES_PER_ACTION / (creators + 1.0);
+        double excess = sendQueue.clientShare() - meanClientBytes / (double) link.configuredBytesPerSecond();
+        return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - excess);
     }
 
     private long perEvent(double share) {
