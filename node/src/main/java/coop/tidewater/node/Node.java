@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.replica.host.Progress;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -103,7 +104,7 @@ public final class Node implements AutoCloseable {
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
-        var budget = ApiBudget.of(config.uplinkBytesPerSecond(), mesh.traffic().sentBytes::sum);
+        var budget = ApiBudget.of(config.uplinkBytesPerSecond(), mesh.traffic().sentBytes::sum, () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
         ApiServer api =
                 keep(ApiServer.start(config.api().resolve(), config.tls(), budget, ledger, host, intake, registry));
 

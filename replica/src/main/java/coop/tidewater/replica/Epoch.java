@@ -1,5 +1,6 @@
 package coop.tidewater.replica;
 
+import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
@@ -262,7 +263,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
-                roster, round, certifier.certifiedRound(), this::lagMillis, isCreating(), this::isLively);
+                roster, round, certifier.certifiedRound(), this::lagMillis, blockSync.lagBlocks() > FRESH_ROUNDS, isCreating() && blockSync.isCurrent(), this::isLively);
         return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
     }
 
@@ -300,7 +301,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         int seat = roster.creatorOf(peer.id);
         return graph.highestRound() < certifier.certifiedRound()
                 ? peer.height() >= certifier.certified().height() - 1
-                        && clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS
+                        && (clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS || peer.height() > certifier.certified().height() + CURRENT_LAG_BLOCKS)
                 : tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
     }
 }

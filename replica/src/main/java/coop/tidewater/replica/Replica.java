@@ -194,9 +194,9 @@ public final class Replica {
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
-        // A refused client waits, and then asks several nodes. So a short lag is no reason to refuse it.
-        if (!isCurrent() || blockSync.lagMillis() > STALL_MILLIS) {
-            return peers.reachSupermajority() ? Submission.CATCHING_UP : Submission.STALLED;
+        // A node that lags can still forward, and its members then find their receipts at once, here or elsewhere.
+        if (!isCurrent() && peers.reachSupermajority()) {
+            return certifier.isSuspended() ? Submission.CATCHING_UP : Submission.TAKEN;
         }
         long quietMillis = Math.min(epoch.tips.roundAgeMillis(), clock.nowMillis() - certifier.certifiedMillis());
         if (!peers.reachSupermajority() || quietMillis > STALL_MILLIS) {
@@ -353,6 +353,7 @@ public final class Replica {
                 mempool.sizeBytes(),
                 epoch.isSeated(),
                 isCurrent(),
+ sendQueue.link().isCongested() && peers.reachSupermajority(),
                 waitingFor);
     }
 

@@ -138,7 +138,7 @@ final class SimulatedApi {
         List<Waiter> earlier = waiting.get(waiter.action.id());
         if (earlier != null) {
             earlier.add(waiter);
-            acknowledge(waiter);
+ acknowledgeIfServing(waiter);
         }
         return earlier != null;
     }
@@ -148,7 +148,13 @@ final class SimulatedApi {
         waiter.onTaken.ifPresent(arrival -> send(waiter.client, ACKNOWLEDGEMENT_BYTES, arrival));
     }
 
-    private void offer(Waiter waiter, IncomingAction incoming) {
+    private void acknowledgeIfServing(Waiter waiter) {
+ if (isServing) {
+ acknowledge(waiter);
+}
+}
+
+ private void offer(Waiter waiter, IncomingAction incoming) {
         if (answers(waiter) || joins(waiter)) {
             return;
         }
@@ -156,7 +162,7 @@ final class SimulatedApi {
         if (StandInSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
             stages.taken(incoming.item());
             waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
-            acknowledge(waiter);
+ acknowledgeIfServing(waiter);
         } else {
             refuse(waiter);
         }

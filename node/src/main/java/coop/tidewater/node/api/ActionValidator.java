@@ -23,7 +23,7 @@ final class ActionValidator {
     private static final Affiliation NONE = new Affiliation(0, 1);
 
     private static final Problem FORGED =
-            new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key");
+            new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key, or a new key's proof of possession fails");
 
     /** A bad signature costs its sender the turns of some fifteen good ones. A proxy that passes on a few hardly notices. */
     private static final long FINE_NANOS = 1_000_000;
@@ -45,7 +45,7 @@ final class ActionValidator {
     /** Returns the fine for its forgeries, in nanoseconds. */
     long serve(List<Ticket> turn) {
         NodeStatus status = host.status();
-        if (!status.isServing()) {
+        if (!status.isServing() && !(status.phase() == NodeStatus.Phase.CATCHING_UP && ledger.hasState())) {
             turn.forEach(ticket -> ticket.answer(Reads.notReady(status)));
             return 0;
         }
@@ -65,8 +65,8 @@ final class ActionValidator {
                         coop.weight(),
                         submit.isRepeat());
                 Optional<Response> answer = answerAtOnce(action, incoming);
-                answer.ifPresentOrElse(
-                        ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+                // A node that lags passes actions on, but says nothing that rests on its old state.
+ answer.map(said -> status.isServing() ? said : Reads.notReady(status)).ifPresentOrElse(ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
                 forgeries += answer.filter(FORGED::equals).isPresent() ? 1 : 0;
             } catch (MalformedException e) {
                 ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));
@@ -75,7 +75,7 @@ final class ActionValidator {
             }
         }
         if (!passed.isEmpty()) {
-            desk.take(passed, checkedAtHeight);
+            desk.take(passed, checkedAtHeight, status.isServing());
         }
         return forgeries * FINE_NANOS;
     }
@@ -102,9 +102,6 @@ final class ActionValidator {
         }
         return action.verifies(network)
                 ? Optional.empty()
-                : Optional.of(
-                        new Problem(
-                                Code.BAD_SIGNATURE,
-                                "it was not made over these bytes by the action's key, or a new key's proof of possession fails"));
+                : Optional.of(FORGED);
     }
 }

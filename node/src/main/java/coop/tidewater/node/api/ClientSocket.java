@@ -125,7 +125,7 @@ final class ClientSocket extends ChannelDuplexHandler {
             return;
         }
         isSending = true;
-        if (prepaidBytes > 0) {
+        if (prepaidBytes > 0 && !uplink.isCongested()) {
             int bytes = Math.min(prepaidBytes, unsent.readableBytes());
             prepaidBytes -= bytes;
             uplink.sentPrepaid(send(bytes));

@@ -13,7 +13,8 @@ final class ClientUplink {
     private final ApiBudget budget;
     private final ApiMetrics metrics;
     private final FairScheduler link;
-    private long prepaidBytes;
+    private boolean isCongested;
+ private long prepaidBytes;
     private long reviewedBytes;
     private long reviewedNanos = System.nanoTime();
 
@@ -35,7 +36,12 @@ final class ClientUplink {
                 () -> {});
     }
 
-    /** These went out without waiting for a turn. */
+    /** If so, even what is prepaid must wait: the whole network may be waiting for this node's events. */
+ boolean isCongested() {
+ return isCongested;
+}
+
+/** These went out without waiting for a turn. */
     void sentPrepaid(int bytes) {
         prepaidBytes += bytes;
         metrics.sent(bytes);
@@ -46,7 +52,8 @@ final class ClientUplink {
         long nowNanos = System.nanoTime();
         long bytes = budget.peerBytesSent().getAsLong() + prepaidBytes;
         double usedShare = (double) nanosFor(bytes - reviewedBytes) / Math.max(1, nowNanos - reviewedNanos);
-        link.rationedTo(Math.max(LEAST_SHARE, FULLEST_SHARE - usedShare));
+        isCongested = budget.isCongested().getAsBoolean();
+ link.rationedTo(isCongested ? LEAST_SHARE : Math.max(LEAST_SHARE, FULLEST_SHARE - usedShare));
         reviewedBytes = bytes;
         reviewedNanos = nowNanos;
     }

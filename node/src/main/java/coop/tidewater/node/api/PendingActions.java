@@ -87,8 +87,12 @@ final class PendingActions {
         return verdict == Submission.OVER_SHARE ? OVER_SHARE : BUSY;
     }
 
-    /** Any thread may call this, with actions that were still open at that height or later. */
-    void take(List<Arrival> arrivals, long checkedAtHeight) {
+    /**
+     * Any thread may call this, with actions that were still open at that height or later.
+     *
+     * @param isPrompt if not, nothing is acknowledged, so that clients who can will ask another node for the receipt
+     */
+    void take(List<Arrival> arrivals, long checkedAtHeight, boolean isPrompt) {
         thread.execute(() -> {
             var fresh = new ArrayList<IncomingAction>(arrivals.size());
             long nowNanos = System.nanoTime();
@@ -102,14 +106,16 @@ final class PendingActions {
                     fresh.add(arrival.incoming());
                     return new Pending(arrival.action(), nowNanos);
                 });
-                join(entry, arrival, nowNanos);
+                if (join(entry, arrival, nowNanos) && isPrompt) {
+ arrival.ticket().acknowledge();
+}
             }
             host.submit(fresh, (action, verdict) -> thread.execute(() -> takeBack(action.item(), verdict)));
         });
     }
 
     /** A client that repeats itself to the same node all through a long wait would otherwise hold ever more memory. */
-    private void join(Pending entry, Arrival arrival, long nowNanos) {
+    private boolean join(Pending entry, Arrival arrival, long nowNanos) {
         Ticket ticket = arrival.ticket();
         entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
         boolean waitsAlready = arrival.incoming().isRepeat()
@@ -117,11 +123,11 @@ final class PendingActions {
                 && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
         if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
             ticket.answer(ON_ITS_WAY);
-        } else {
+ return false;
+}
             // A copy's bytes are not kept: once its client has gone, nobody would count them.
             entry.waiters.add(ticket.withBytesOf(entry.action));
-            ticket.acknowledge();
-        }
+            return true;
     }
 
     private void takeBack(Item item, Submission verdict) {

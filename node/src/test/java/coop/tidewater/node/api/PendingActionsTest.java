@@ -191,12 +191,27 @@ class PendingActionsTest {
 
     @Test
     void aNodeThatIsNotServingSaysOnlyThat() {
-        node.phase = NodeStatus.Phase.CATCHING_UP;
+        node.phase = NodeStatus.Phase.STARTING;
 
         assertThat(List.of(
                         client.submit(node.payment(0)), client.read(new Query.OfAccount(0), 0), client.stateHashAt(0)))
                 .allSatisfy(answer -> assertThat(failureOf(answer).code()).isEqualTo(Code.NOT_READY));
-        assertThat(client.status().join().node().phase()).isEqualTo(NodeStatus.Phase.CATCHING_UP);
+        assertThat(client.status().join().node().phase()).isEqualTo(NodeStatus.Phase.STARTING);
+    }
+
+    @Test
+    void aNodeThatLagsPassesActionsOnButSaysNothingFromItsOldState() throws Exception {
+        Action applied = node.payment(0);
+        node.order(List.of(applied));
+        node.phase = NodeStatus.Phase.CATCHING_UP;
+        Action ofNewKey = Action.sign(node.network, 0, SigningKey.generate(), 1, new Operation.Transfer(1, 1));
+
+        assertThat(List.of(client.submit(applied), client.submit(ofNewKey), client.read(new Query.OfAccount(0), 0), client.stateHashAt(0)))
+                .allSatisfy(answer -> assertThat(failureOf(answer).code()).isEqualTo(Code.NOT_READY));
+
+        var receipt = client.submit(node.payment(0));
+        node.orderSubmitted(1);
+        assertThat(receipt.join().position()).isEqualTo(2);
     }
 
     @Test

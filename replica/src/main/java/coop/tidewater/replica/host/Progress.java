@@ -22,4 +22,5 @@ public record Progress(
         long outboxBytes,
         boolean isSeated,
         boolean isCurrent,
+ boolean isUplinkCongested,
         Optional<String> waitingFor) {}

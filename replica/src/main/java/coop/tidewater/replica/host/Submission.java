@@ -10,7 +10,7 @@ public enum Submission {
     OVER_SHARE,
     /** No supermajority is in reach, so nothing is being ordered. */
     STALLED,
-    /** This node is too far behind to tell the outcome soon. */
+    /** This node is waiting for a snapshot. */
     CATCHING_UP,
     /** This node has no seat in the roster. */
     UNSEATED

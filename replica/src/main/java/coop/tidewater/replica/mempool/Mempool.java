@@ -42,6 +42,7 @@ public final class Mempool {
      * Where the graph stands.
      *
      * @param lagMillis how far the network's ledgers are behind the order
+     * @param isBehind whether peers have certified blocks that this node has yet to see
      * @param isCreating whether own events are going out, and so whether this node would see a forwardee's
      * @param isLively tells the peers whose events are keeping up
      */
@@ -50,7 +51,7 @@ public final class Mempool {
             long round,
             long certifiedRound,
             LongSupplier lagMillis,
-            boolean isCreating,
+            boolean isBehind, boolean isCreating,
             Predicate<Peer> isLively) {}
 
     private final Peers peers;
@@ -76,6 +77,10 @@ public final class Mempool {
     private final ArrayDeque<Outgoing> passed = new ArrayDeque<>();
 
     private long keptBytes;
+
+    /** Up to here this node's rounds were older than the network's, and so say nothing of when an action is due. */
+    private long behindRound;
+
     private @Nullable View view;
     private long forwardMillis;
     private long reviewMillis;
@@ -173,6 +178,7 @@ public final class Mempool {
     /** The epoch has ended, and with it every round that was not certified. */
     public void sendAllAgain() {
         seen.forget();
+ behindRound = 0;
         again.addAll(passed);
         again.addAll(inGraph);
         passed.clear();
@@ -189,7 +195,8 @@ public final class Mempool {
             long lagMillis = view.lagMillis().getAsLong();
             backlog.review(now, lagMillis);
             forwarder.review(view);
-            findLost(view.certifiedRound(), lagMillis);
+            behindRound = view.isBehind() ? view.round() : behindRound;
+ findLost(view.certifiedRound(), lagMillis);
         }
         if (!view.isCreating()) {
             releaseKept();
@@ -254,7 +261,7 @@ public final class Mempool {
     /** The wait is counted in rounds first, so that a slow network is not sent everything twice. */
     private void findLost(long certifiedRound, long lagMillis) {
         long now = clock.nowMillis();
-        while (!inGraph.isEmpty() && inGraph.getFirst().round + FRESH_ROUNDS < certifiedRound) {
+        while (!inGraph.isEmpty() && Math.max(inGraph.getFirst().round, behindRound) + FRESH_ROUNDS < certifiedRound) {
             inGraph.getFirst().passedMillis = now;
             passed.addLast(inGraph.removeFirst());
         }

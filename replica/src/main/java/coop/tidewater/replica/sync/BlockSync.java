@@ -106,12 +106,8 @@ public final class BlockSync {
         return !certifier.isSuspended() && lagBlocks() > STRETCHES_UNDER_WAY;
     }
 
-    /** Roughly how far this node is behind an honest peer. */
-    public long lagMillis() {
-        return (long) Math.ceil(Math.max(0, lagBlocks()) * certifier.usualMillis());
-    }
-
-    private long lagBlocks() {
+    /** How far this node is behind an honest peer. */
+    public long lagBlocks() {
         return honestHeight - certifier.certified().height();
     }
 
