@@ -13,9 +13,6 @@ import java.util.Map;
 public record AdmissionPolicy(Submission node, Map<Integer, Pressure> coops, Map<Long, Pressure> accounts) {
     public static final AdmissionPolicy OPEN = new AdmissionPolicy(Submission.TAKEN, Map.of(), Map.of());
 
-    /** A bulk sender goes faster until something is refused, and one refusal in a window is enough to slow it. */
-    private static final int ONE_BRAKED_IN = 256;
-
     public enum Pressure {
         NONE,
 
@@ -32,15 +29,12 @@ public record AdmissionPolicy(Submission node, Map<Integer, Pressure> coops, Map
         }
         Pressure coop = coops.getOrDefault(action.coop(), Pressure.NONE);
         Pressure own = accounts.get(action.account());
-        if (own == null || coop == Pressure.FULL) {
-            return refuses(coop, action.isRepeat()) ? Submission.OVERLOADED : Submission.TAKEN;
+        boolean isOwn = own != null && coop != Pressure.FULL;
+        Pressure pressure = own != null && isOwn ? own : coop;
+        if (pressure == Pressure.FULL || (pressure == Pressure.LATE && action.isRepeat())) {
+            return isOwn ? Submission.OVER_SHARE : Submission.OVERLOADED;
         }
-        boolean isBraked = action.item().tag() % ONE_BRAKED_IN == 0;
-        return refuses(own, action.isRepeat() || isBraked) ? Submission.OVER_SHARE : Submission.TAKEN;
-    }
-
-    private static boolean refuses(Pressure pressure, boolean ifLate) {
-        return pressure == Pressure.FULL || (pressure == Pressure.LATE && ifLate);
+        return Submission.TAKEN;
     }
 
     /** The same, unless the node as a whole has a reason to refuse. */
