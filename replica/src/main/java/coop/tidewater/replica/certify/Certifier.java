@@ -92,7 +92,7 @@ public final class Certifier {
     private BlockHeader certified;
     private Roster roster;
 
-    private double usualMillis = 1;
+    
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
     private long pardonedMillis;
@@ -141,11 +141,6 @@ public final class Certifier {
     public long appliedRound() {
         return certifiedRound()
                 + pending.stream().takeWhile(block -> block.applied != null).count();
-    }
-
-    /** How long a recent block has taken. */
-    public double usualMillis() {
-        return usualMillis;
     }
 
     public long certifiedMillis() {
@@ -388,8 +383,6 @@ public final class Certifier {
         if (oldest.ownShare != null) {
             passOn(proof);
         }
-        long tookMillis = Math.clamp(proof.header().timeMillis() - certified.timeMillis(), 1, SLOW_MILLIS);
-        usualMillis += (tookMillis - usualMillis) / SMOOTHING;
         pending.removeFirst();
         moveTo(applied.header(), applied.nextRoster());
         return true;

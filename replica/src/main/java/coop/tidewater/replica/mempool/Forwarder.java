@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
@@ -40,7 +41,7 @@ public final class Forwarder {
         ELSEWHERE
     }
 
-    private record Batch(long number, List<Outgoing> actions, long bytes, long sentMillis) {}
+    private record Batch(long number, List<Outgoing> actions, long bytes, long sentMillis, long round) {}
 
     private static final class Forwardee {
         final Peer peer;
@@ -54,6 +55,7 @@ public final class Forwarder {
         long creditBytes;
 
         long fullUntilMillis;
+ long carriedMillis;
 
         /** Of an action that it is blamed for, or 0. */
         long overdueTag;
@@ -75,6 +77,7 @@ public final class Forwarder {
     private final Set<Forwardee> drafting = new LinkedHashSet<>();
     private @Nullable Forwardee chosen;
     private long batchesSent;
+ private long round;
 
     Forwarder(
             Peers peers,
@@ -162,7 +165,7 @@ public final class Forwarder {
     }
 
     private void send(Forwardee to) {
-        var batch = new Batch(++batchesSent, to.draft, to.draftBytes, clock.nowMillis());
+        var batch = new Batch(++batchesSent, to.draft, to.draftBytes, clock.nowMillis(), round);
         to.draft = new ArrayList<>();
         to.draftBytes = 0;
         to.unseen.add(batch);
@@ -180,7 +183,8 @@ public final class Forwarder {
     /** The payload is already in the {@link SeenCache}. */
     void admitted(Peer creator, Payload payload) {
         Forwardee from = of(creator);
-        from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
+        from.carriedMillis = clock.nowMillis();
+ from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
         from.unseen.removeIf(batch -> hasShownUp(batch) && credit(from, batch));
         if (from.overdueTag != 0 && Arrays.stream(payload.tags()).anyMatch(tag -> tag == from.overdueTag)) {
             peers.reputation().withdraw(creator.id, Offence.LOST_FORWARD, 1);
@@ -200,29 +204,27 @@ public final class Forwarder {
         forwardees.values().forEach(from -> from.unseen.removeIf(batch -> recall(from, batch)));
     }
 
-    /** A forwardee is blamed only if most peers' events have been coming, so that the fault is not this node's or the network's. */
+    /** A forwardee is blamed only if others have been able to carry, so that the fault is not this node's or the network's. */
     void review(Mempool.View view) {
         long now = clock.nowMillis();
-        long patienceMillis = Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+        round = view.round();
+ long patienceMillis = Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
-                long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), LATE_MILLIS);
+                long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
                 boolean isDue = now > arrivedMillis + patienceMillis;
                 // A node that only follows blocks sees no events, and must take the batch for delivered.
                 if (hasShownUp(batch) || (isDue && !view.isCreating())) {
                     return credit(from, batch);
                 }
-                return (!from.peer.isConnected() || (isDue && haveMostPushedSince(arrivedMillis + patienceMillis / 2, view)))
+                return (!from.peer.isConnected() || (isDue && (round > batch.round + FRESH_ROUNDS || haveMostCarriedSince(arrivedMillis + patienceMillis / 2, view))))
                         && blame(from, batch);
             });
         }
     }
 
-    private boolean haveMostPushedSince(long millis, Mempool.View view) {
-        long pushers = peers.seated().stream()
-                .filter(peer -> peer.pushedMillis() > millis)
-                .count();
-        return pushers > view.roster().tolerated();
+    private boolean haveMostCarriedSince(long millis, Mempool.View view) {
+        return forwardees.values().stream().filter(other -> other.carriedMillis > millis).count() > view.roster().size() / 2;
     }
 
     private boolean hasShownUp(Batch batch) {
