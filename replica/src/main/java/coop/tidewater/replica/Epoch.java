@@ -263,7 +263,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
-                roster, round, certifier.certifiedRound(), this::lagMillis, blockSync.lagBlocks() > FRESH_ROUNDS, isCreating() && blockSync.isCurrent(), this::isLively);
+                roster, round, certifier.certifiedRound(), this::lagMillis, round == certifier.certifiedRound() || blockSync.lagBlocks() > CURRENT_LAG_BLOCKS, isCreating() && blockSync.isCurrent(), this::isLively);
         return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
     }
 

@@ -208,13 +208,14 @@ public final class Forwarder {
     void review(Mempool.View view) {
         long now = clock.nowMillis();
         round = view.round();
- long patienceMillis = Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+ // A node that has just turned slow still takes its peers for as near as they were.
+ long patienceMillis = sendQueue.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
                 long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
                 boolean isDue = now > arrivedMillis + patienceMillis;
                 // A node that only follows blocks sees no events, and must take the batch for delivered.
-                if (hasShownUp(batch) || (isDue && !view.isCreating())) {
+                if (hasShownUp(batch) || (isDue && view.isBehind())) {
                     return credit(from, batch);
                 }
                 return (!from.peer.isConnected() || (isDue && (round > batch.round + FRESH_ROUNDS || haveMostCarriedSince(arrivedMillis + patienceMillis / 2, view))))

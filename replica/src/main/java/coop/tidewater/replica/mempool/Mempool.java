@@ -42,8 +42,8 @@ public final class Mempool {
      * Where the graph stands.
      *
      * @param lagMillis how far the network's ledgers are behind the order
-     * @param isBehind whether peers have certified blocks that this node has yet to see
-     * @param isCreating whether own events are going out, and so whether this node would see a forwardee's
+     * @param isBehind whether this node is following blocks, and so does not see the newest events
+     * @param isCreating whether own events are going out, with payload
      * @param isLively tells the peers whose events are keeping up
      */
     public record View(
