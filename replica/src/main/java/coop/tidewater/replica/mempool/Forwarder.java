@@ -51,7 +51,7 @@ public final class Forwarder {
         long draftBytes;
         long unseenBytes;
 
-        /** What it has delivered since it last failed, up to what two of its events can hold. */
+        /** What it has delivered since it last failed, up to what its events hold in the time that a batch takes. */
         long creditBytes;
 
         long fullUntilMillis;
@@ -236,7 +236,8 @@ public final class Forwarder {
 
     private boolean credit(Forwardee from, Batch batch) {
         from.unseenBytes -= batch.bytes;
-        from.creditBytes = Math.min(from.creditBytes + batch.bytes, 2 * uplink.comfortableBytesOfPeer());
+        long events = 2 + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS) / uplink.eventMillis();
+ from.creditBytes = Math.min(from.creditBytes + batch.bytes, events * uplink.comfortableBytesOfPeer());
         batch.actions.forEach(action -> action.forwardee = from.peer);
         batch.actions.forEach(delivered);
         return true;

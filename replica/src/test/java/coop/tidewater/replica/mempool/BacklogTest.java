@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.event.Item;
@@ -32,7 +33,7 @@ class BacklogTest {
 
         IntStream.range(2, 22).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
 
-        assertThat(accountsOfNext(21)).containsOnlyOnce(1L);
+        assertThat(accountsOfNext(23)).filteredOn(account -> account != 1).hasSize(20);
     }
 
     @Test
@@ -41,38 +42,27 @@ class BacklogTest {
         while (offer(action(account++, 1, PAYMENT_BYTES, false)) == Submission.TAKEN) {}
 
         assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.TAKEN);
-        assertThat(accountsOfNext(4)).contains(1L).containsSubsequence(100L, 101L, 102L);
+        assertThat(accountsOfNext(6)).contains(1L).containsSubsequence(100L, 101L, 102L);
     }
 
     @Test
-    void aLateLineRefusesCopiesAndBrakesItsBulkSenderAlone() {
+    void aLateLineRefusesItsOwnRepeatsAndNothingElse() {
         IntStream.range(0, 100).forEach(_ -> offer(action(1, 0, PAYMENT_BYTES, false)));
         accountsOfNext(50);
-        backlog.review(1_000, 0, 4);
+        backlog.review(1_000, 0);
 
-        assertThat(refusedOf(2_000, 1, false)).isBetween(1L, 30L);
+        assertThat(refusedOf(2_000, 1, false)).isZero();
         assertThat(refusedOf(2_000, 1, true)).isEqualTo(2_000);
         assertThat(refusedOf(2_000, 2, false)).isZero();
         assertThat(refusedOf(2_000, 2, true)).isZero();
     }
 
     @Test
-    void actionsLeaveNoFasterThanTheLedgerAppliesThem() {
-        IntStream.range(0, 4_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
+    void halfOfWhatLeavesIsTheOldestHoweverSmallItsShare() {
+        IntStream.range(0, 1_000).forEach(_ -> offer(action(1, 1, PAYMENT_BYTES, false)));
+        IntStream.range(2, 1_000).forEach(account -> offer(action(account, account, PAYMENT_BYTES, false)));
 
-        assertThat(leaveInASecond(800)).isBetween(1, 100);
-        assertThat(leaveInASecond(0) + leaveInASecond(0)).isGreaterThan(3_900);
-    }
-
-    private int leaveInASecond(long lagMillis) {
-        int count = 0;
-        for (long endMillis = nowMillis + 1_000; nowMillis < endMillis; nowMillis += 10) {
-            backlog.review(nowMillis, lagMillis, 4);
-            for (; backlog.hasDue(nowMillis); count++) {
-                backlog.settled(next().action);
-            }
-        }
-        return count;
+        assertThat(Collections.frequency(accountsOfNext(400), 1L)).isBetween(199, 202);
     }
 
     private long refusedOf(int count, long account, boolean isRepeat) {
@@ -92,7 +82,7 @@ class BacklogTest {
 
     private Outgoing next() {
  Outgoing next = backlog.remove();
- backlog.charge(next, nowMillis);
+ backlog.charge(next);
  return next;
 }
 
@@ -100,7 +90,7 @@ class BacklogTest {
         Submission verdict = backlog.admission().judge(action);
         if (verdict == Submission.TAKEN) {
             backlog.add(action, nowMillis);
-            backlog.review(nowMillis, 0, 4);
+            backlog.review(nowMillis, 0);
         }
         return verdict;
     }
