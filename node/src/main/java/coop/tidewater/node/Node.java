@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import coop.tidewater.replica.host.Progress;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -24,6 +23,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.Start;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -104,7 +104,10 @@ public final class Node implements AutoCloseable {
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
         Executor intake = threads.pool("intake", Math.max(1, cores / 2));
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
-        var budget = ApiBudget.of(config.uplinkBytesPerSecond(), mesh.traffic().sentBytes::sum, () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
+        var budget = ApiBudget.of(
+                config.uplinkBytesPerSecond(),
+                mesh.traffic().sentBytes::sum,
+                () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
         ApiServer api =
                 keep(ApiServer.start(config.api().resolve(), config.tls(), budget, ledger, host, intake, registry));
 

@@ -263,7 +263,13 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
-                roster, round, certifier.certifiedRound(), this::lagMillis, round == certifier.certifiedRound() || blockSync.lagBlocks() > CURRENT_LAG_BLOCKS, isCreating() && blockSync.isCurrent(), this::isLively);
+                roster,
+                round,
+                certifier.certifiedRound(),
+                this::lagMillis,
+                round == certifier.certifiedRound() || blockSync.lagBlocks() > CURRENT_LAG_BLOCKS,
+                isCreating() && blockSync.isCurrent(),
+                this::isLively);
         return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
     }
 
@@ -291,17 +297,18 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         }
     }
 
-    /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
     /** Blocks that peers have certified show only that this node is slow, and part of any wait is distance. */
     private long lagMillis() {
         return Math.max(0, certifier.backlogMillisAbove(peers.honestHeight()) - peers.medianRoundTripMillis());
     }
 
+    /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
     private boolean isLively(Peer peer) {
         int seat = roster.creatorOf(peer.id);
         return graph.highestRound() < certifier.certifiedRound()
                 ? peer.height() >= certifier.certified().height() - 1
-                        && (clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS || peer.height() > certifier.certified().height() + CURRENT_LAG_BLOCKS)
+                        && (clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS
+                                || peer.height() > certifier.certified().height() + CURRENT_LAG_BLOCKS)
                 : tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
     }
 }

@@ -353,7 +353,7 @@ public final class Replica {
                 mempool.sizeBytes(),
                 epoch.isSeated(),
                 isCurrent(),
- sendQueue.link().isCongested() && peers.reachSupermajority(),
+                sendQueue.link().isCongested() && peers.reachSupermajority(),
                 waitingFor);
     }
 

@@ -138,7 +138,7 @@ final class SimulatedApi {
         List<Waiter> earlier = waiting.get(waiter.action.id());
         if (earlier != null) {
             earlier.add(waiter);
- acknowledgeIfServing(waiter);
+            acknowledgeIfServing(waiter);
         }
         return earlier != null;
     }
@@ -149,12 +149,12 @@ final class SimulatedApi {
     }
 
     private void acknowledgeIfServing(Waiter waiter) {
- if (isServing) {
- acknowledge(waiter);
-}
-}
+        if (isServing) {
+            acknowledge(waiter);
+        }
+    }
 
- private void offer(Waiter waiter, IncomingAction incoming) {
+    private void offer(Waiter waiter, IncomingAction incoming) {
         if (answers(waiter) || joins(waiter)) {
             return;
         }
@@ -162,7 +162,7 @@ final class SimulatedApi {
         if (StandInSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
             stages.taken(incoming.item());
             waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
- acknowledgeIfServing(waiter);
+            acknowledgeIfServing(waiter);
         } else {
             refuse(waiter);
         }

@@ -22,8 +22,9 @@ final class ActionValidator {
     /** For a signer that has no account, whose action goes no further. */
     private static final Affiliation NONE = new Affiliation(0, 1);
 
-    private static final Problem FORGED =
-            new Problem(Code.BAD_SIGNATURE, "it was not made over these bytes by the action's key, or a new key's proof of possession fails");
+    private static final Problem FORGED = new Problem(
+            Code.BAD_SIGNATURE,
+            "it was not made over these bytes by the action's key, or a new key's proof of possession fails");
 
     /** A bad signature costs its sender the turns of some fifteen good ones. A proxy that passes on a few hardly notices. */
     private static final long FINE_NANOS = 1_000_000;
@@ -66,7 +67,9 @@ final class ActionValidator {
                         submit.isRepeat());
                 Optional<Response> answer = answerAtOnce(action, incoming);
                 // A node that lags passes actions on, but says nothing that rests on its old state.
- answer.map(said -> status.isServing() ? said : Reads.notReady(status)).ifPresentOrElse(ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+                answer.map(said -> status.isServing() ? said : Reads.notReady(status))
+                        .ifPresentOrElse(
+                                ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
                 forgeries += answer.filter(FORGED::equals).isPresent() ? 1 : 0;
             } catch (MalformedException e) {
                 ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));
@@ -100,8 +103,6 @@ final class ActionValidator {
         if (verdict != Submission.TAKEN) {
             return Optional.of(PendingActions.refusal(verdict));
         }
-        return action.verifies(network)
-                ? Optional.empty()
-                : Optional.of(FORGED);
+        return action.verifies(network) ? Optional.empty() : Optional.of(FORGED);
     }
 }

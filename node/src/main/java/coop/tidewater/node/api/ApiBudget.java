@@ -1,8 +1,8 @@
 package coop.tidewater.node.api;
 
-import java.util.function.BooleanSupplier;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,7 +13,12 @@ import java.util.function.LongSupplier;
  * @param peerBytesSent counts what they have used
  * @param isCongested whether their messages have to queue, as on a link that is thinner than it was said to be
  */
-public record ApiBudget(long memoryBytes, int connections, long uplinkBytesPerSecond, LongSupplier peerBytesSent, BooleanSupplier isCongested) {
+public record ApiBudget(
+        long memoryBytes,
+        int connections,
+        long uplinkBytesPerSecond,
+        LongSupplier peerBytesSent,
+        BooleanSupplier isCongested) {
     private static final int HEAP_PARTS = 8;
 
     /** A quarter of the open files, and no fewer than these, are kept for the disk and for peers. */

@@ -14,7 +14,7 @@ final class ClientUplink {
     private final ApiMetrics metrics;
     private final FairScheduler link;
     private boolean isCongested;
- private long prepaidBytes;
+    private long prepaidBytes;
     private long reviewedBytes;
     private long reviewedNanos = System.nanoTime();
 
@@ -37,11 +37,11 @@ final class ClientUplink {
     }
 
     /** If so, even what is prepaid must wait: the whole network may be waiting for this node's events. */
- boolean isCongested() {
- return isCongested;
-}
+    boolean isCongested() {
+        return isCongested;
+    }
 
-/** These went out without waiting for a turn. */
+    /** These went out without waiting for a turn. */
     void sentPrepaid(int bytes) {
         prepaidBytes += bytes;
         metrics.sent(bytes);
@@ -53,7 +53,7 @@ final class ClientUplink {
         long bytes = budget.peerBytesSent().getAsLong() + prepaidBytes;
         double usedShare = (double) nanosFor(bytes - reviewedBytes) / Math.max(1, nowNanos - reviewedNanos);
         isCongested = budget.isCongested().getAsBoolean();
- link.rationedTo(isCongested ? LEAST_SHARE : Math.max(LEAST_SHARE, FULLEST_SHARE - usedShare));
+        link.rationedTo(isCongested ? LEAST_SHARE : Math.max(LEAST_SHARE, FULLEST_SHARE - usedShare));
         reviewedBytes = bytes;
         reviewedNanos = nowNanos;
     }

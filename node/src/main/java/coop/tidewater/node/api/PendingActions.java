@@ -107,8 +107,8 @@ final class PendingActions {
                     return new Pending(arrival.action(), nowNanos);
                 });
                 if (join(entry, arrival, nowNanos) && isPrompt) {
- arrival.ticket().acknowledge();
-}
+                    arrival.ticket().acknowledge();
+                }
             }
             host.submit(fresh, (action, verdict) -> thread.execute(() -> takeBack(action.item(), verdict)));
         });
@@ -123,11 +123,11 @@ final class PendingActions {
                 && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
         if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
             ticket.answer(ON_ITS_WAY);
- return false;
-}
-            // A copy's bytes are not kept: once its client has gone, nobody would count them.
-            entry.waiters.add(ticket.withBytesOf(entry.action));
-            return true;
+            return false;
+        }
+        // A copy's bytes are not kept: once its client has gone, nobody would count them.
+        entry.waiters.add(ticket.withBytesOf(entry.action));
+        return true;
     }
 
     private void takeBack(Item item, Submission verdict) {

@@ -26,15 +26,19 @@ final class Source {
         HUB(100, 8, 16_384);
 
         final double recentReceipts;
-        final FairShare share;
+        final int weight;
 
         /** How many requests may wait to be served before no more are read. */
         final int window;
 
         Rank(double recentReceipts, int weight, int window) {
             this.recentReceipts = recentReceipts;
-            this.share = new FairShare(name(), weight);
+            this.weight = weight;
             this.window = window;
+        }
+
+        FairShare share() {
+            return new FairShare(name(), weight);
         }
     }
 
@@ -85,7 +89,7 @@ final class Source {
     }
 
     List<FairShare> path() {
-        return List.of(home.earnings.rank().share, prefix, address, rank().share, connection);
+        return List.of(home.earnings.rank().share(), prefix, address, rank().share(), connection);
     }
 
     Rank rank() {

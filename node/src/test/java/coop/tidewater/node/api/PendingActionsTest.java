@@ -206,7 +206,11 @@ class PendingActionsTest {
         node.phase = NodeStatus.Phase.CATCHING_UP;
         Action ofNewKey = Action.sign(node.network, 0, SigningKey.generate(), 1, new Operation.Transfer(1, 1));
 
-        assertThat(List.of(client.submit(applied), client.submit(ofNewKey), client.read(new Query.OfAccount(0), 0), client.stateHashAt(0)))
+        assertThat(List.of(
+                        client.submit(applied),
+                        client.submit(ofNewKey),
+                        client.read(new Query.OfAccount(0), 0),
+                        client.stateHashAt(0)))
                 .allSatisfy(answer -> assertThat(failureOf(answer).code()).isEqualTo(Code.NOT_READY));
 
         var receipt = client.submit(node.payment(0));

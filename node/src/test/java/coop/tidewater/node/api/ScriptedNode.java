@@ -91,7 +91,10 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     ScriptedNode(int members) throws IOException {
-        this(members, Optional.empty(), new ApiBudget(MEMORY_BYTES, CONNECTIONS, UPLINK_BYTES_PER_SECOND, () -> 0, () -> false));
+        this(
+                members,
+                Optional.empty(),
+                new ApiBudget(MEMORY_BYTES, CONNECTIONS, UPLINK_BYTES_PER_SECOND, () -> 0, () -> false));
     }
 
     /** All members have the same key, which the ledger allows. */

@@ -4,8 +4,6 @@ import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
-import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
-import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.OrderedRound;
@@ -92,7 +90,6 @@ public final class Certifier {
     private BlockHeader certified;
     private Roster roster;
 
-    
     private long certifiedMillis;
     private long selfCertifiedMillis = Long.MIN_VALUE / 2;
     private long pardonedMillis;

@@ -147,9 +147,7 @@ public final class EventCreator {
                 && !pacer.isSlowedDown()
                 && slot.index() < EventLimits.FREE_EVENTS_PER_ROUND
                 && slot.round() >= certifier.certifiedRound();
-        Payload payload = mayCarry
-                ? host.takePayload(EventLimits.maxPayloadBytes(chosenSlots.length))
-                : Payload.EMPTY;
+        Payload payload = mayCarry ? host.takePayload(EventLimits.maxPayloadBytes(chosenSlots.length)) : Payload.EMPTY;
         Event event = host.sign(slot, parents, payload);
         parents.forEach(parent -> chosenSlots[parent.creator()] = parent.packedSlot());
         unsynced = event;

@@ -22,5 +22,5 @@ public record Progress(
         long outboxBytes,
         boolean isSeated,
         boolean isCurrent,
- boolean isUplinkCongested,
+        boolean isUplinkCongested,
         Optional<String> waitingFor) {}

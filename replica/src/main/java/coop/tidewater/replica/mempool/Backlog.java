@@ -1,21 +1,21 @@
 package coop.tidewater.replica.mempool;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.ArrayList;
-import static coop.tidewater.replica.Tuning.MODEST_BYTES;
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
 import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -23,7 +23,7 @@ import java.util.Set;
  * queue forms here, where it is fair, and not in the graph or before the ledger, where everybody would stand in it.
  *
  * <p>Co-ops share by their weights. Within one, all accounts with little waiting stand in one line, oldest first, and
-  * each bulk sender in a line of its own. That divides half of what leaves. The other half goes to the oldest of all, or
+ * each bulk sender in a line of its own. That divides half of what leaves. The other half goes to the oldest of all, or
  * a co-op or a treasury that is busier than its weight would wait out the whole of an overload.
  */
 final class Backlog {
@@ -77,10 +77,9 @@ final class Backlog {
     void settled(Outgoing outgoing) {
         IncomingAction action = outgoing.action;
         window.add(outgoing.isCharged ? -action.cost() : 0);
- if (hold(action, -action.cost()) <= MODEST_BYTES) {
+        if (hold(action, -action.cost()) <= MODEST_BYTES) {
             coopsOfBulkSenders.remove(action.account());
         }
-        
     }
 
     /** Returns what the account now holds. */
@@ -95,7 +94,9 @@ final class Backlog {
         IncomingAction action = outgoing.action;
         var coop = new FairShare(action.coop(), (double) Math.max(1, action.coopWeight()));
         FairShare copy = action.isRepeat() ? MINOR : MAJOR;
-        return outgoing.isBulk ? List.of(copy, coop, MINOR, FairShare.equal(action.account())) : List.of(copy, coop, MAJOR, MAJOR);
+        return outgoing.isBulk
+                ? List.of(copy, coop, MINOR, FairShare.equal(action.account()))
+                : List.of(copy, coop, MAJOR, MAJOR);
     }
 
     /** Whether an action waits, and the window lets it go. */
@@ -122,9 +123,15 @@ final class Backlog {
     void review(long nowMillis, long lagMillis) {
         var heads = new ArrayList<Outgoing>();
         lines.forEachHead(heads::add);
-        long oldestMillis = heads.stream().filter(head -> !head.isBulk).mapToLong(head -> head.queuedMillis).min().orElse(nowMillis);
+        long oldestMillis = heads.stream()
+                .filter(head -> !head.isBulk)
+                .mapToLong(head -> head.queuedMillis)
+                .min()
+                .orElse(nowMillis);
         window.steer(nowMillis, lagMillis, nowMillis - oldestMillis);
-        admission = newAdmission(heads.stream().filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS).toList());
+        admission = newAdmission(heads.stream()
+                .filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS)
+                .toList());
     }
 
     /**

@@ -1,7 +1,5 @@
 package coop.tidewater.replica.mempool;
 
-import java.util.Set;
-import coop.tidewater.replica.wire.Message.ForwardBatch;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
@@ -13,9 +11,11 @@ import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Message.ForwardBatch;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Items that this node carries once, in its next event, with no further duty: peers' batchs, and proofs of forks. */
 public final class ForwardedActions {
@@ -72,7 +72,10 @@ public final class ForwardedActions {
         Peer sender = peers.get(peer);
         long now = clock.nowMillis();
         boolean isHeard = !sender.isDeclined(now) && !peers.reputation().isSuspect(peer, Role.SENDER);
-        if (isHeard && isCreating && sizeBytes < uplink.hospitableBytes() && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES) {
+        if (isHeard
+                && isCreating
+                && sizeBytes < uplink.hospitableBytes()
+                && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES) {
             sizeBytes += batch.sizeBytes();
             senders.put(batch, sender);
             effects.screen(batch);

@@ -1,7 +1,7 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -55,7 +55,7 @@ public final class Forwarder {
         long creditBytes;
 
         long fullUntilMillis;
- long carriedMillis;
+        long carriedMillis;
 
         /** Of an action that it is blamed for, or 0. */
         long overdueTag;
@@ -77,7 +77,7 @@ public final class Forwarder {
     private final Set<Forwardee> drafting = new LinkedHashSet<>();
     private @Nullable Forwardee chosen;
     private long batchesSent;
- private long round;
+    private long round;
 
     Forwarder(
             Peers peers,
@@ -128,7 +128,8 @@ public final class Forwarder {
             // What has been lost once goes to a forwardee that has delivered, if there is one.
             int doubtMillis = action.attempts > 0 ? SLOW_MILLIS : uplink.eventMillis() / 4;
             Peer best = peers.choose(
-                    peer -> isFit(of(peer), 1, view) && !uplink.isFull(of(peer).loadBytes.perSecond(now)),
+                    peer -> isFit(of(peer), 1, view)
+                            && !uplink.isFull(of(peer).loadBytes.perSecond(now)),
                     peer -> peer.roundTripMillis() / 2.0
                             + uplink.delayMillis(of(peer).loadBytes.perSecond(now))
                             + (of(peer).creditBytes == 0 ? doubtMillis : 0));
@@ -184,7 +185,7 @@ public final class Forwarder {
     void admitted(Peer creator, Payload payload) {
         Forwardee from = of(creator);
         from.carriedMillis = clock.nowMillis();
- from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
+        from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
         from.unseen.removeIf(batch -> hasShownUp(batch) && credit(from, batch));
         if (from.overdueTag != 0 && Arrays.stream(payload.tags()).anyMatch(tag -> tag == from.overdueTag)) {
             peers.reputation().withdraw(creator.id, Offence.LOST_FORWARD, 1);
@@ -208,8 +209,9 @@ public final class Forwarder {
     void review(Mempool.View view) {
         long now = clock.nowMillis();
         round = view.round();
- // A node that has just turned slow still takes its peers for as near as they were.
- long patienceMillis = sendQueue.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+        // A node that has just turned slow still takes its peers for as near as they were.
+        long patienceMillis =
+                sendQueue.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
                 long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
@@ -218,14 +220,20 @@ public final class Forwarder {
                 if (hasShownUp(batch) || (isDue && view.isBehind())) {
                     return credit(from, batch);
                 }
-                return (!from.peer.isConnected() || (isDue && (round > batch.round + FRESH_ROUNDS || haveMostCarriedSince(arrivedMillis + patienceMillis / 2, view))))
+                return (!from.peer.isConnected()
+                                || (isDue
+                                        && (round > batch.round + FRESH_ROUNDS
+                                                || haveMostCarriedSince(arrivedMillis + patienceMillis / 2, view))))
                         && blame(from, batch);
             });
         }
     }
 
     private boolean haveMostCarriedSince(long millis, Mempool.View view) {
-        return forwardees.values().stream().filter(other -> other.carriedMillis > millis).count() > view.roster().size() / 2;
+        return forwardees.values().stream()
+                        .filter(other -> other.carriedMillis > millis)
+                        .count()
+                > view.roster().size() / 2;
     }
 
     private boolean hasShownUp(Batch batch) {
@@ -237,7 +245,7 @@ public final class Forwarder {
     private boolean credit(Forwardee from, Batch batch) {
         from.unseenBytes -= batch.bytes;
         long events = 2 + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS) / uplink.eventMillis();
- from.creditBytes = Math.min(from.creditBytes + batch.bytes, events * uplink.comfortableBytesOfPeer());
+        from.creditBytes = Math.min(from.creditBytes + batch.bytes, events * uplink.comfortableBytesOfPeer());
         batch.actions.forEach(action -> action.forwardee = from.peer);
         batch.actions.forEach(delivered);
         return true;

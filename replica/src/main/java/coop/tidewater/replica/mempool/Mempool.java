@@ -1,7 +1,5 @@
 package coop.tidewater.replica.mempool;
 
-import java.util.List;
-import java.util.LinkedHashSet;
 import static coop.tidewater.replica.Tuning.FORWARD_MILLIS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
@@ -24,8 +22,9 @@ import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -51,7 +50,8 @@ public final class Mempool {
             long round,
             long certifiedRound,
             LongSupplier lagMillis,
-            boolean isBehind, boolean isCreating,
+            boolean isBehind,
+            boolean isCreating,
             Predicate<Peer> isLively) {}
 
     private final Peers peers;
@@ -168,7 +168,7 @@ public final class Mempool {
 
     public void admitted(Peer creator, Event event) {
         uplink.sawPayload(event.payload());
-        
+
         if (creator.id != peers.self()) {
             seen.note(event.payload());
             forwarder.admitted(creator, event.payload());
@@ -178,7 +178,7 @@ public final class Mempool {
     /** The epoch has ended, and with it every round that was not certified. */
     public void sendAllAgain() {
         seen.forget();
- behindRound = 0;
+        behindRound = 0;
         again.addAll(passed);
         again.addAll(inGraph);
         passed.clear();
@@ -196,7 +196,7 @@ public final class Mempool {
             backlog.review(now, lagMillis);
             forwarder.review(view);
             behindRound = view.isBehind() ? view.round() : behindRound;
- findLost(view.certifiedRound(), lagMillis);
+            findLost(view.certifiedRound(), lagMillis);
         }
         if (!view.isCreating()) {
             releaseKept();
@@ -236,7 +236,7 @@ public final class Mempool {
             }
             if (next.insists || forwarded.isNew(next.item)) {
                 if (!next.isCharged) {
- backlog.charge(next);
+                    backlog.charge(next);
                 }
                 return next;
             }

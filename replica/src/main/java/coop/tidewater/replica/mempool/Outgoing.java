@@ -28,7 +28,7 @@ final class Outgoing {
     long round;
 
     long passedMillis;
-    
+
     /** It has counted against its share and the window. */
     boolean isCharged;
 

@@ -1,12 +1,12 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 /**
  * How much of this node's {@link Backlog} may be on its way at once. There is no limit until the ledgers fall behind the
- * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag. 
+ * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag.
  */
 final class ReleaseWindow {
     private double window = Double.POSITIVE_INFINITY;

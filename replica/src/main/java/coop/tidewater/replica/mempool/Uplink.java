@@ -1,10 +1,10 @@
 package coop.tidewater.replica.mempool;
 
-import coop.tidewater.protocol.event.Payload;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.PAYLOAD_SHARE;
 
+import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.host.TokenBucket;
@@ -22,7 +22,7 @@ public final class Uplink {
     private final TokenBucket payloadBytes = new TokenBucket();
     private final Rate networkBytes = new Rate();
     private final Rate networkActions = new Rate();
- private int listeners = 1;
+    private int listeners = 1;
     private long creators = 1;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
@@ -43,8 +43,8 @@ public final class Uplink {
     }
 
     void sawPayload(Payload payload) {
- networkBytes.add(clock.nowMillis(), payload.sizeBytes());
- networkActions.add(clock.nowMillis(), payload.count());
+        networkBytes.add(clock.nowMillis(), payload.sizeBytes());
+        networkActions.add(clock.nowMillis(), payload.count());
     }
 
     void answeredClient() {
@@ -99,7 +99,8 @@ public final class Uplink {
 
     /** Only this node can answer its clients, while any can carry their actions. So with more than most it carries less. */
     private double ownPart(double share) {
-        double meanClientBytes = networkActions.perSecond(clock.nowMillis()) * CLIENT_BYTES_PER_ACTION / (creators + 1.0);
+        double meanClientBytes =
+                networkActions.perSecond(clock.nowMillis()) * CLIENT_BYTES_PER_ACTION / (creators + 1.0);
         double excess = sendQueue.clientShare() - meanClientBytes / (double) link.configuredBytesPerSecond();
         return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - excess);
     }

@@ -18,8 +18,6 @@ public final class Peer {
 
     public final int id;
 
-    
-
     private final TokenBucket statuses = new TokenBucket();
 
     boolean isConnected;
@@ -46,8 +44,6 @@ public final class Peer {
 
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
-
-    
 
     /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
     private long declinedUntilMillis;

@@ -1,12 +1,12 @@
 package coop.tidewater.replica.mempool;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -81,12 +81,12 @@ class BacklogTest {
     }
 
     private Outgoing next() {
- Outgoing next = backlog.remove();
- backlog.charge(next);
- return next;
-}
+        Outgoing next = backlog.remove();
+        backlog.charge(next);
+        return next;
+    }
 
- private Submission offer(IncomingAction action) {
+    private Submission offer(IncomingAction action) {
         Submission verdict = backlog.admission().judge(action);
         if (verdict == Submission.TAKEN) {
             backlog.add(action, nowMillis);
