@@ -8,8 +8,9 @@ import type { Entry, Payment } from "./receipts.ts";
 import { ActionClosed } from "./setback.ts";
 import { equal, hasBit } from "./wire.ts";
 
-/** Each holds a connection. This many pay about 8,000 rows a second on a network that answers in one. */
-const BATCHES_IN_FLIGHT = 32;
+/** A window in proportion to the run makes runs that begin together end together. Each batch in it holds a connection. */
+const ROUND_TRIPS = 10;
+const MAX_WINDOW = 128;
 const YIELD_MILLIS = 1_000;
 
 /** All the rows of a pay run, cut into its batches. */
@@ -116,6 +117,6 @@ async function send(member: Member, run: PaymentRun, batches: readonly number[],
       else isStopped = true;
     }
   };
-  await Promise.all(Array.from({ length: BATCHES_IN_FLIGHT }, lane));
+  await Promise.all(Array.from({ length: Math.min(MAX_WINDOW, Math.ceil(run.batches.length / ROUND_TRIPS)) }, lane));
   return !isStopped;
 }

@@ -32,6 +32,8 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class RunPayer {
     private static final long YIELD_MILLIS = 1_000;
+    private static final int ROUND_TRIPS = 10;
+    private static final int MAX_WINDOW = 512;
 
     public interface Listener {
         /** The batch's payments have the positions just after this receipt's. */
@@ -46,13 +48,12 @@ public final class RunPayer {
         }
     }
 
-    private record Reply(int batch, Action action, long waitMillis, CompletableFuture<Receipt> receipt) {}
+    private record Reply(int batch, Action action, CompletableFuture<Receipt> receipt) {}
 
     private final LedgerClient client;
     private final long payer;
     private final SigningKey key;
     private final PaymentRun run;
-    private final BatchWindow window = new BatchWindow();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
 
     public RunPayer(LedgerClient client, long payer, SigningKey key, PaymentRun run) {
@@ -60,6 +61,14 @@ public final class RunPayer {
         this.payer = payer;
         this.key = key;
         this.run = run;
+    }
+
+    /**
+     * How many batches to keep in flight. Each receipt lets the next one go, so a slow network is given less. A window in
+     * proportion to the run makes runs that begin together end together, and keeps their sum steady; journal 312 has one that adapts.
+     */
+    public static int window(RunId run) {
+        return Math.min(MAX_WINDOW, Math.ceilDiv(run.batches(), ROUND_TRIPS));
     }
 
     /**
@@ -111,11 +120,10 @@ public final class RunPayer {
         int paidRows = record.paidRows();
         Reply setback = null;
         for (int inFlight = 0; inFlight > 0 || (unsent.hasNext() && setback == null); inFlight--) {
-            for (; unsent.hasNext() && setback == null && inFlight < window.size(); inFlight++) {
+            for (; unsent.hasNext() && setback == null && inFlight < window(run.id()); inFlight++) {
                 submit(unsent.nextInt(), --number);
             }
             Reply reply = replies.take();
-            window.answeredAfter(reply.waitMillis());
             if (!reply.receipt().isCompletedExceptionally()
                     && reply.receipt().join().outcome().succeeded()) {
                 listener.paid(reply.batch(), reply.action(), reply.receipt().join());
@@ -136,10 +144,8 @@ public final class RunPayer {
     private void submit(int batch, long number) {
         Action action =
                 new Member(client.verifier().network(), payer, key, number, client.clock()).sign(run.batch(batch));
-        long sentMillis = Attempts.nowMillis();
         CompletableFuture<Receipt> receipt = client.submit(action);
-        var _ = receipt.whenComplete(
-                (_, _) -> replies.add(new Reply(batch, action, Attempts.nowMillis() - sentMillis, receipt)));
+        var _ = receipt.whenComplete((_, _) -> replies.add(new Reply(batch, action, receipt)));
     }
 
     /** Two who race for every batch would pay it once all the same, but use up the account's allowance for failed actions. */

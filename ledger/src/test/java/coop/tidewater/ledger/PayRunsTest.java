@@ -9,6 +9,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Answer;
@@ -24,6 +25,8 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -161,6 +164,29 @@ class PayRunsTest {
         assertThat(ledger.overQuota(another).map(OverQuota::quota)).contains(Quota.MEMORY);
         assertThat(town.order(ledger, another).size()).isZero();
         assertThat(verdict(may.batch(1))).isEqualTo(Verdict.DONE);
+    }
+
+    @Test
+    void oneCoopGetsHalfOfABlocksPaymentsAndTheRestOfItsBatchesStayOpen() {
+        var flood = new PaymentRun("flood", Collections.nCopies(140_000, new Operation.Transfer(PAYER, 1)));
+        var actions = new ArrayList<Action>();
+        for (int batch = 0; batch < 540; batch++) {
+            actions.add(
+                    town.unsigned(PAYER, Town.keyOf(PAYER).publicKey(), batch, Action.NO_EXPIRY, flood.batch(batch)));
+        }
+        Action leftOver = actions.getLast();
+        town.perform(ledger, 5, new Operation.Transfer(Town.operator(0), 1));
+        Action ofAnotherCoop =
+                town.action(Town.operator(0), new PaymentRun("May", List.of(new Operation.Transfer(2, 1))).batch(0));
+        actions.add(ofAnotherCoop);
+
+        Receipts block = ledger.certify(Town.certified(town.applyUnchecked(ledger, actions)));
+
+        assertThat(block.size()).isEqualTo(512 + (1 << 17) + 2);
+        assertThat(block.find(ofAnotherCoop.id())).isPresent();
+        assertThat(ledger.standing(leftOver)).isEqualTo(Standing.OPEN);
+        assertThat(town.applyUnchecked(ledger, List.of(leftOver)).header().actionCount())
+                .isEqualTo(1 + RunId.BATCH_ROWS);
     }
 
     private Verdict verdict(Operation operation) {

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.client.BatchWindow;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.RunPayer;
 import coop.tidewater.client.failover.Failover;
 import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.lab.workload.Workload;
@@ -25,7 +25,6 @@ final class BulkPayments implements PayRun {
     private final double atSeconds;
     private final double giveUpSeconds;
     private final FailoverPolicy policy;
-    private final BatchWindow window = new BatchWindow();
     private int sent;
     private int inFlight;
     private int paid;
@@ -77,7 +76,7 @@ final class BulkPayments implements PayRun {
     }
 
     private void topUp(PaymentRun run) {
-        while (!hasFailed && sent < run.id().batches() && inFlight < window.size()) {
+        while (!hasFailed && sent < run.id().batches() && inFlight < RunPayer.window(run.id())) {
             inFlight++;
             send(run, sent++);
         }
@@ -105,7 +104,6 @@ final class BulkPayments implements PayRun {
                 } else {
                     hasFailed = true;
                 }
-                window.answeredAfter(LibraryFailover.millis(seconds) - sentMillis);
                 topUp(run);
             }
 

@@ -59,7 +59,9 @@ public final class LedgerRules {
         var signer = new ActingAccount(action.signer(), account.orElseThrow().account());
         Charge charge = meter.chargeFor(action, signer.account());
         Optional<Quota> allowance = charge.allowance();
-        if (allowance.isEmpty()) {
+        if (allowance.isEmpty()
+                || !payRuns.blockHasRoomFor(
+                        action.operation().payments(), signer.account().coop())) {
             return Optional.empty();
         }
         meter.useNumber(signer, action.number(), charge.addsPage());
