@@ -75,7 +75,7 @@ record Metrics(PrometheusRegistry registry) {
         progress(loop, "commons_peers", "Peers with a link", Progress::peersConnected);
         progress(loop, "commons_events_held", "Events in the graph", Progress::eventsHeld);
         progress(loop, "commons_events_waiting", "Events waiting for a parent", Progress::eventsWaiting);
-        progress(loop, "commons_outbox_bytes", "Actions taken and not yet settled", Progress::outboxBytes);
+        progress(loop, "commons_mempool_bytes", "Actions taken and not yet settled", Progress::mempoolBytes);
         CounterWithCallback.builder()
                 .name("commons_replica_total")
                 .help("What the replica has done")

@@ -74,8 +74,8 @@ record RealEffects(
     }
 
     @Override
-    public void screen(Message.ForwardBatch parcel) {
-        signatures.screen(parcel.items(), wellSigned -> loop.post(replica -> replica.screened(parcel, wellSigned)));
+    public void screen(Message.ForwardBatch batch) {
+        signatures.screen(batch.items(), wellSigned -> loop.post(replica -> replica.screened(batch, wellSigned)));
     }
 
     @Override

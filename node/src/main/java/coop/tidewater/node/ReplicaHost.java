@@ -52,10 +52,10 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
     }
 
     @Override
-    public CompletableFuture<GraphSnapshot> glimpse() {
-        var glimpse = new CompletableFuture<GraphSnapshot>();
-        loop.post(replica -> glimpse.complete(replica.glimpse()));
-        return glimpse;
+    public CompletableFuture<GraphSnapshot> graphSnapshot() {
+        var snapshot = new CompletableFuture<GraphSnapshot>();
+        loop.post(replica -> snapshot.complete(replica.graphSnapshot()));
+        return snapshot;
     }
 
     @Override

@@ -42,8 +42,8 @@ public interface Effects {
     /** An honest node has found all the event's items good. Any ordered event that is not trusted must be checked. */
     void trust(Event event, Roster roster);
 
-    /** Checks the signatures of a parcel that a peer asks us to carry, then calls {@link Replica#screened}. */
-    void screen(Message.ForwardBatch parcel);
+    /** Checks the signatures of a batch that a peer asks us to carry, then calls {@link Replica#screened}. */
+    void screen(Message.ForwardBatch batch);
 
     /** Applies the next round, then calls {@link Replica#applied}, unless an earlier round ended the epoch. */
     void apply(Roster roster, OrderedRound round);

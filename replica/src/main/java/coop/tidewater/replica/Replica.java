@@ -220,9 +220,9 @@ public final class Replica {
         epoch.vouching.foundGood(event);
     }
 
-    /** Answers {@link Effects#screen} with the parcel's well-signed items. */
-    public void screened(Message.ForwardBatch parcel, List<Item> wellSigned) {
-        mempool.forwarded().screened(parcel, wellSigned);
+    /** Answers {@link Effects#screen} with the batch's well-signed items. */
+    public void screened(Message.ForwardBatch batch, List<Item> wellSigned) {
+        mempool.forwarded().screened(batch, wellSigned);
     }
 
     /** Answers {@link Effects#sync}. A later mark stands for the earlier ones too. */
@@ -357,7 +357,7 @@ public final class Replica {
                 waitingFor);
     }
 
-    public GraphSnapshot glimpse() {
+    public GraphSnapshot graphSnapshot() {
         return GraphSnapshot.of(epoch.graph, epoch.roster, id -> id == peers.self() || peers.isConnected(id));
     }
 

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a valid chain in which every event names the same old parent. Once that is below the floor, no bare sketch of it can be completed. */
+/** Writes a valid chain in which every event names the same old parent. Once that is below the floor, no bare form of it can be completed. */
 public final class Antiquarian extends Impostor {
     private @Nullable Event relic;
 

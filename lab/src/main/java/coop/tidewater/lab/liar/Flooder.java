@@ -29,8 +29,8 @@ public final class Flooder implements Middleman {
         /** Well-signed events on parents that do not exist, in slots that its replica will not reach. */
         ORPHANS,
         PULLS,
-        /** Parcels of actions that are ordered already, some of them twice. */
-        PARCELS,
+        /** Batches of actions that are ordered already, some of them twice. */
+        BATCHES,
         /** Statuses that claim rounds, blocks and tips which do not exist, and echoes of statuses never sent. */
         STATUSES,
         VOUCHES,
@@ -88,7 +88,7 @@ public final class Flooder implements Middleman {
                 new Message.Pull(
                         newest.epoch(),
                         seen.stream().map(Event::ref).map(EventRequest::exactly).toList());
-            case PARCELS ->
+            case BATCHES ->
                 new Message.ForwardBatch(random.nextInt(1000), List.of(any(items), any(items), items.getLast()));
             case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE) : status(newest);
             case VOUCHES ->

@@ -55,7 +55,7 @@ final class Forger implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
         boolean isHistory = switch (message) {
-            case CompactEvent sketch -> !insider.isOwn(sketch.ref());
+            case CompactEvent compact -> !insider.isOwn(compact.ref());
             case Vouch _, Message.Share _, Message.ForwardBatch _, Message.Declined _, Message.ForkAlert _ -> false;
             case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> false;
             default -> true;

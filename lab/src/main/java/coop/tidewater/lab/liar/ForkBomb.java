@@ -47,9 +47,9 @@ final class ForkBomb {
     /** Keeps the forks that a bomber of the cell sends. */
     private void overhear(int peer, Message message) {
         if (cell.contains(peer)
-                && message instanceof CompactEvent sketch
-                && sketch.ref().creator() == insider.roster().creatorOf(peer)) {
-            Event event = sketch.wholeEvent();
+                && message instanceof CompactEvent compact
+                && compact.ref().creator() == insider.roster().creatorOf(peer)) {
+            Event event = compact.wholeEvent();
             if (event != null && !stash.holds(event.ref())) {
                 writer.learn(event);
                 stash.keep(event);
@@ -135,13 +135,13 @@ final class ForkBomb {
                 branches[branch] = fork;
                 if (fork != null) {
                     stash.keep(fork);
-                    CompactEvent sketch = CompactEvent.whole(fork);
+                    CompactEvent compact = CompactEvent.whole(fork);
                     if (bomb.cell.size() == 1) {
-                        insider.sendToAll(sketch);
+                        insider.sendToAll(compact);
                     }
                     bomb.cell.stream()
                             .filter(mate -> mate != insider.self())
-                            .forEach(mate -> insider.send(mate, sketch));
+                            .forEach(mate -> insider.send(mate, compact));
                 }
             }
         }

@@ -69,7 +69,7 @@ final class Forker implements Middleman {
     public void outgoing(int peer, Message message, Channel links) {
         int branch = branchOfPeer.applyAsInt(peer);
         Optional<Event> version =
-                message instanceof CompactEvent sketch ? onBranch(sketch.ref(), branch) : Optional.empty();
+                message instanceof CompactEvent compact ? onBranch(compact.ref(), branch) : Optional.empty();
         links.pass(peer, version.<Message>map(CompactEvent::bare).orElse(message));
     }
 

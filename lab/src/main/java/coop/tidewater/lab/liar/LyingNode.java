@@ -174,8 +174,8 @@ public final class LyingNode implements Tap, Insider {
             }
 
             @Override
-            public CompletableFuture<GraphSnapshot> glimpse() {
-                return real.glimpse();
+            public CompletableFuture<GraphSnapshot> graphSnapshot() {
+                return real.graphSnapshot();
             }
 
             @Override

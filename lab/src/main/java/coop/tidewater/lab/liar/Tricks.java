@@ -53,15 +53,15 @@ public final class Tricks {
         };
     }
 
-    /** Takes parcels without a word, and carries the first item of each at most. */
-    public static Middleman swallowParcels(Insider insider) {
+    /** Takes batches without a word, and carries the first item of each at most. */
+    public static Middleman swallowBatches(Insider insider) {
         return new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (!(message instanceof Message.ForwardBatch parcel)) {
+                if (!(message instanceof Message.ForwardBatch batch)) {
                     replica.pass(peer, message);
                 } else if (insider.random().nextBoolean()) {
-                    insider.smuggle(parcel.items().stream().limit(1).toList());
+                    insider.smuggle(batch.items().stream().limit(1).toList());
                 }
             }
         };

@@ -18,7 +18,7 @@ public final class VoteSplitter implements Middleman {
     /** It must give in at last, or it would be a partition. */
     private static final int MAX_DELAY_MILLIS = 400;
 
-    private record Held(int peer, CompactEvent sketch, long sinceMillis) {}
+    private record Held(int peer, CompactEvent compact, long sinceMillis) {}
 
     private final Insider insider;
     private final List<Held> held = new ArrayList<>();
@@ -40,17 +40,17 @@ public final class VoteSplitter implements Middleman {
 
     @Override
     public void incoming(int peer, Message message, Channel replica) {
-        if (message instanceof CompactEvent sketch && isKeptBack(sketch.ref())) {
-            held.add(new Held(peer, sketch, insider.clock().nowMillis()));
+        if (message instanceof CompactEvent compact && isKeptBack(compact.ref())) {
+            held.add(new Held(peer, compact, insider.clock().nowMillis()));
         } else {
             replica.pass(peer, message);
         }
         List<Held> due = held.stream()
-                .filter(late -> !isKeptBack(late.sketch().ref())
+                .filter(late -> !isKeptBack(late.compact().ref())
                         || insider.clock().nowMillis() - late.sinceMillis() > MAX_DELAY_MILLIS)
                 .toList();
         held.removeAll(due);
-        due.forEach(late -> replica.pass(late.peer(), late.sketch()));
+        due.forEach(late -> replica.pass(late.peer(), late.compact()));
     }
 
     private boolean isKeptBack(EventRef event) {

@@ -24,7 +24,7 @@ final class Withholder implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
         boolean passes = switch (message) {
-            case CompactEvent sketch -> insider.isOwn(sketch.ref()) && favoured.contains(peer);
+            case CompactEvent compact -> insider.isOwn(compact.ref()) && favoured.contains(peer);
             // These keep it up to date, and make it look worth asking.
             case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> true;
             default -> false;

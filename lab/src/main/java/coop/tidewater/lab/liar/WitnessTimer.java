@@ -14,7 +14,7 @@ public final class WitnessTimer implements Middleman {
     /** The round may be unable to end without it. */
     private static final int MAX_DELAY_MILLIS = 400;
 
-    private record Held(int peer, CompactEvent sketch, long sinceMillis) {}
+    private record Held(int peer, CompactEvent compact, long sinceMillis) {}
 
     private final Insider insider;
     private final List<Held> held = new ArrayList<>();
@@ -39,8 +39,8 @@ public final class WitnessTimer implements Middleman {
 
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        if (message instanceof CompactEvent sketch && insider.isOwn(sketch.ref())) {
-            held.add(new Held(peer, sketch, insider.clock().nowMillis()));
+        if (message instanceof CompactEvent compact && insider.isOwn(compact.ref())) {
+            held.add(new Held(peer, compact, insider.clock().nowMillis()));
         } else {
             links.pass(peer, message);
         }
@@ -51,11 +51,11 @@ public final class WitnessTimer implements Middleman {
         replica.pass(peer, message);
         List<Held> due = held.stream().filter(this::isDue).toList();
         held.removeAll(due);
-        due.forEach(late -> insider.send(late.peer(), late.sketch()));
+        due.forEach(late -> insider.send(late.peer(), late.compact()));
     }
 
     private boolean isDue(Held late) {
-        return late.sketch().ref().round() < round
+        return late.compact().ref().round() < round
                 || (awaited <= 0 && late.peer() % 2 == 0)
                 || insider.clock().nowMillis() - late.sinceMillis() > MAX_DELAY_MILLIS;
     }

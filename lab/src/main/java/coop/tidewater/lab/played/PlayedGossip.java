@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What the played nodes say to the real one, and how they share out their clients' actions. For the graph's thread. */
 final class PlayedGossip {
-    private static final int PARCEL_ITEMS = 4;
-    /** The real node declines at once or never, so only the newest parcels need to be remembered. */
-    private static final int REMEMBERED_PARCELS = 1024;
+    private static final int BATCH_ITEMS = 4;
+    /** The real node declines at once or never, so only the newest batches need to be remembered. */
+    private static final int REMEMBERED_BATCHES = 1024;
 
     private final List<PlayedNode> nodes;
     private final PlayedGraph graph;
@@ -24,7 +24,7 @@ final class PlayedGossip {
     private final SplittableRandom random;
     private final Map<Long, Message.ForwardBatch> offered = new HashMap<>();
     private final AtomicLong blocksServed = new AtomicLong();
-    private long parcelNumber;
+    private long batchNumber;
 
     PlayedGossip(List<PlayedNode> nodes, PlayedGraph graph, Ledger ledger, SplittableRandom random) {
         this.nodes = nodes;
@@ -40,13 +40,13 @@ final class PlayedGossip {
 
     /** Handing on evens out a real network's load, so here it is even from the start. The real node is offered its part. */
     void spread(List<Item> actions) {
-        for (int from = 0; from < actions.size(); from += PARCEL_ITEMS) {
-            List<Item> items = actions.subList(from, Math.min(actions.size(), from + PARCEL_ITEMS));
+        for (int from = 0; from < actions.size(); from += BATCH_ITEMS) {
+            List<Item> items = actions.subList(from, Math.min(actions.size(), from + BATCH_ITEMS));
             if (random.nextInt(nodes.size() + 1) == 0) {
-                var parcel = new Message.ForwardBatch(++parcelNumber, List.copyOf(items));
-                offered.put(parcel.number(), parcel);
-                offered.remove(parcel.number() - REMEMBERED_PARCELS);
-                anyNode().send(parcel);
+                var batch = new Message.ForwardBatch(++batchNumber, List.copyOf(items));
+                offered.put(batch.number(), batch);
+                offered.remove(batch.number() - REMEMBERED_BATCHES);
+                anyNode().send(batch);
             } else {
                 PlayedNode one = anyNode();
                 PlayedNode other = anyNode();
@@ -57,12 +57,12 @@ final class PlayedGossip {
 
     void receive(PlayedNode node, Message message) {
         switch (message) {
-            case CompactEvent sketch -> graph.receive(node, sketch);
-            case Message.ForwardBatch parcel -> parcel.items().forEach(node::carry);
+            case CompactEvent compact -> graph.receive(node, compact);
+            case Message.ForwardBatch batch -> batch.items().forEach(node::carry);
             case Message.Declined(long number) -> {
-                Message.ForwardBatch parcel = offered.remove(number);
-                if (parcel != null) {
-                    parcel.items().forEach(node::carry);
+                Message.ForwardBatch batch = offered.remove(number);
+                if (batch != null) {
+                    batch.items().forEach(node::carry);
                 }
             }
             case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));

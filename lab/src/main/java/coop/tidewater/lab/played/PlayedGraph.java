@@ -113,9 +113,9 @@ final class PlayedGraph {
     }
 
     /** Every played node is sent each of the real node's events, and the first to get it enters it for all. */
-    void receive(PlayedNode node, CompactEvent sketch) {
-        if (sketch.ref().round() >= graph.floor() && graph.find(sketch.ref()) == null) {
-            sketch.completedFrom(graph)
+    void receive(PlayedNode node, CompactEvent compact) {
+        if (compact.ref().round() >= graph.floor() && graph.find(compact.ref()) == null) {
+            compact.completedFrom(graph)
                     .ifPresent(event -> add(event, nowMillis() - journeyMillis(PlayedNodes.REAL_NODE, node.id)));
         }
     }

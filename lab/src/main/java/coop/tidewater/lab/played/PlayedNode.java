@@ -20,7 +20,7 @@ final class PlayedNode {
     /** For each creator, the newest slot that this node's events have named. */
     final long[] namedSlots;
 
-    private final Queue<Item> cargo = new ArrayDeque<>();
+    private final Queue<Item> forwarded = new ArrayDeque<>();
 
     PlayedNode(int id, NodeKeys keys, Mesh link, int rosterSize) {
         this.id = id;
@@ -39,18 +39,18 @@ final class PlayedNode {
     }
 
     void carry(Item item) {
-        cargo.add(item);
+        forwarded.add(item);
     }
 
     int itemsWaiting() {
-        return cargo.size();
+        return forwarded.size();
     }
 
     Payload unload(int maxBytes) {
         var items = new ArrayList<Item>();
-        for (int bytes = 0; !cargo.isEmpty() && bytes + cargo.element().encodedBytes() <= maxBytes; ) {
-            bytes += cargo.element().encodedBytes();
-            items.add(cargo.remove());
+        for (int bytes = 0; !forwarded.isEmpty() && bytes + forwarded.element().encodedBytes() <= maxBytes; ) {
+            bytes += forwarded.element().encodedBytes();
+            items.add(forwarded.remove());
         }
         return Payload.of(items);
     }

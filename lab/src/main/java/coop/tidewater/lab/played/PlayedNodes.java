@@ -36,7 +36,7 @@ import java.util.logging.Logger;
 /**
  * All of a network but node 0, played cheaply in this process, so that what one node of 300 costs can be measured on one
  * machine. The real node cannot tell: each played node has its own keys and its own TLS link, signs its own events and
- * shares, vouches, carries parcels and answers pulls. What they would each do alike is done once: they share one {@link
+ * shares, vouches, carries batches and answers pulls. What they would each do alike is done once: they share one {@link
  * PlayedGraph}, one {@link PlayedChain}, and a few doors for their clients.
  */
 public final class PlayedNodes implements AutoCloseable {
@@ -173,7 +173,7 @@ public final class PlayedNodes implements AutoCloseable {
         /** Of the 299 copies of each event one is enough, and they have no need of the real node's shares and vouches. */
         private boolean isNews(Message message) {
             return switch (message) {
-                case CompactEvent sketch -> sketch.ref().packedSlot() > newestRealSlot;
+                case CompactEvent compact -> compact.ref().packedSlot() > newestRealSlot;
                 case Message.Share _, Vouch _ -> false;
                 default -> true;
             };

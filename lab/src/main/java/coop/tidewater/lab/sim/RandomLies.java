@@ -97,7 +97,7 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
             case 12, 13, 14 -> new SimFault.Lie(gang, "flood of " + flood, insider -> new Flooder(insider, flood));
             case 15 -> new SimFault.Lie(gang, "spoiled shares", _ -> Tricks.spoilShares());
             case 16 -> new SimFault.Lie(gang, "false vouches", Tricks::vouchFalsely);
-            case 17 -> new SimFault.Lie(gang, "swallowed batches", Tricks::swallowParcels);
+            case 17 -> new SimFault.Lie(gang, "swallowed batches", Tricks::swallowBatches);
             case 18 -> new SimFault.Lie(gang, "withheld receipts", _ -> Tricks.withholdReceipts());
             case 19, 20 -> new SimFault.Lie(gang, "timed witnesses", WitnessTimer::new);
             default ->

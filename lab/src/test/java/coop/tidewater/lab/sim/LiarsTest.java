@@ -218,7 +218,7 @@ class LiarsTest {
         var slander = new SimFault.Lie(GANG, "slander", insider -> new Flooder(insider, Flooder.Kind.SLANDER));
         Result result = kept(new Script(7).during(4, 8, slander).run(12));
 
-        assertThat(result.counts().of(Mark.PARCELS_SPOILED)).isPositive();
+        assertThat(result.counts().of(Mark.FORWARDS_SPOILED)).isPositive();
         assertThat(result.counts().of(Mark.EVENTS_REJECTED)).isPositive();
         assertThat(result.counts().of(Mark.FORKERS_FOUND)).isZero();
     }

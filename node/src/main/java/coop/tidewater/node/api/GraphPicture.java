@@ -16,8 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class GraphPicture {
     private final Host host;
     private final ApiMetrics metrics;
-    private @Nullable GraphSnapshot glimpse;
-    private long glimpsedNanos;
+    private @Nullable GraphSnapshot snapshot;
+    private long snapshotNanos;
 
     GraphPicture(Host host, ApiMetrics metrics) {
         this.host = host;
@@ -25,7 +25,7 @@ final class GraphPicture {
     }
 
     ObjectNode from(long firstSeat) {
-        GraphSnapshot now = recentGlimpse();
+        GraphSnapshot now = recentSnapshot();
         List<GraphSnapshot.Creator> creators = now.creators();
         long below = creators.stream().filter(each -> each.seat() < firstSeat).count();
         int first = Math.clamp(below, 0, Math.max(0, creators.size() - Limits.DRAWN_SEATS));
@@ -42,14 +42,14 @@ final class GraphPicture {
         return json;
     }
 
-    private GraphSnapshot recentGlimpse() {
-        if (glimpse == null || System.nanoTime() - glimpsedNanos > Limits.GLIMPSE_INTERVAL.toNanos()) {
-            glimpse = host.glimpse()
+    private GraphSnapshot recentSnapshot() {
+        if (snapshot == null || System.nanoTime() - snapshotNanos > Limits.GLIMPSE_INTERVAL.toNanos()) {
+            snapshot = host.graphSnapshot()
                     .orTimeout(Limits.MAX_READ_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
-            glimpsedNanos = System.nanoTime();
+            snapshotNanos = System.nanoTime();
         }
-        return glimpse;
+        return snapshot;
     }
 
     private static ObjectNode seat(GraphSnapshot.Creator creator) {
@@ -61,9 +61,9 @@ final class GraphPicture {
         return json;
     }
 
-    private static void addEvents(GraphSnapshot glimpse, int firstCreator, int endCreator, ArrayNode events) {
+    private static void addEvents(GraphSnapshot snapshot, int firstCreator, int endCreator, ArrayNode events) {
         Map<EventRef, Integer> places = new HashMap<>();
-        for (GraphSnapshot.Round round : glimpse.rounds()) {
+        for (GraphSnapshot.Round round : snapshot.rounds()) {
             round.events().stream()
                     .filter(event -> firstCreator <= event.creator() && event.creator() < endCreator)
                     .limit(Limits.DRAWN_EVENTS_PER_ROUND)
@@ -71,7 +71,7 @@ final class GraphPicture {
                         ArrayNode parents = events.addObject()
                                 .put(
                                         "seat",
-                                        glimpse.creators().get(event.creator()).seat())
+                                        snapshot.creators().get(event.creator()).seat())
                                 .put("round", event.round())
                                 .put("kind", kindOf(event, round))
                                 .put("items", event.payload().count())

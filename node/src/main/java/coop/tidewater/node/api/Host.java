@@ -28,7 +28,7 @@ public interface Host {
     void settle(List<Item> actions);
 
     /** The top of the graph, if the host has one. */
-    default CompletableFuture<GraphSnapshot> glimpse() {
+    default CompletableFuture<GraphSnapshot> graphSnapshot() {
         return CompletableFuture.completedFuture(new GraphSnapshot(-1, List.of(), List.of()));
     }
 

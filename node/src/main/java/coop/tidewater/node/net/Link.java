@@ -180,9 +180,9 @@ final class Link extends ByteToMessageDecoder {
             return;
         }
         traffic.receivedMessages.increment();
-        if (message instanceof CompactEvent sketch && key != null && mesh.isCreatorOf(sketch, peer)) {
+        if (message instanceof CompactEvent compact && key != null && mesh.isCreatorOf(compact, peer)) {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
-            sketch.checkAhead(key);
+            compact.checkAhead(key);
         }
         if (message instanceof Message.Answer && !(message instanceof Message.Offer) && unansweredRequests > 0) {
             unansweredRequests--;

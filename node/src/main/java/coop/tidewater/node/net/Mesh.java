@@ -355,8 +355,8 @@ public final class Mesh implements AutoCloseable {
         }
     }
 
-    boolean isCreatorOf(CompactEvent sketch, int peer) {
-        return roster.creatorOf(peer) == sketch.ref().creator();
+    boolean isCreatorOf(CompactEvent compact, int peer) {
+        return roster.creatorOf(peer) == compact.ref().creator();
     }
 
     LongFrames longFrames() {

@@ -208,7 +208,7 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     /** No graph is behind this node, so it shows one round with one witness. */
     @Override
-    public CompletableFuture<GraphSnapshot> glimpse() {
+    public CompletableFuture<GraphSnapshot> graphSnapshot() {
         var graph = new Hashgraph(
                 ledger.roster().size(), Rules.standard(ledger.roster().size()));
         graph.add(Event.create(

@@ -71,7 +71,7 @@ public final class Slowdown {
 
     /**
      * For a sponsor's budget. It stretches as this node's events do, and also when the rounds stand still and it makes
-     * none. An honest sponsor may have named a chain of every liar's, so there only its share for each liar counts.
+     * none. An honest sponsor may have built on a chain of every liar's, so there only its share for each liar counts.
      */
     double ofSponsor(int sponsor) {
         int perLiar = sponsored.of(sponsor, decidedRound.getAsLong()) / Math.max(1, tolerated);

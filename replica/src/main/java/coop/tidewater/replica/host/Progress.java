@@ -19,7 +19,7 @@ public record Progress(
         int peersConnected,
         int eventsHeld,
         int eventsWaiting,
-        long outboxBytes,
+        long mempoolBytes,
         boolean isSeated,
         boolean isCurrent,
         boolean isUplinkCongested,

@@ -83,7 +83,7 @@ public final class ForwardedActions {
             if (isHeard) {
                 sender.declineUntil(now + uplink.eventMillis());
             }
-            counters.add(Mark.PARCELS_DECLINED);
+            counters.add(Mark.FORWARDS_DECLINED);
             sendQueue.send(peer, new Message.Declined(batch.number()));
         }
     }
@@ -96,7 +96,7 @@ public final class ForwardedActions {
         if (sender != null && wellSigned.size() < batch.items().size()) {
             peers.reputation()
                     .report(sender.id, Offence.BAD_SIGNATURE, batch.items().size());
-            counters.add(Mark.PARCELS_SPOILED);
+            counters.add(Mark.FORWARDS_SPOILED);
         }
     }
 

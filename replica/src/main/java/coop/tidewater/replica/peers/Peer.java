@@ -45,7 +45,7 @@ public final class Peer {
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
 
-    /** Until then its parcels are declined unseen, so that asking more often wins no more room. */
+    /** Until then its batches are declined unseen, so that asking more often wins no more room. */
     private long declinedUntilMillis;
 
     Peer(int id) {

@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event as it travels. A <em>bare</em> sketch names its parents by slot alone, with one fingerprint over their
+ * An event as it travels. A <em>bare</em> one names its parents by slot alone, with one fingerprint over their
  * hashes, and the receiver fills the hashes in from its own graph. A <em>whole</em> one spells them out, for when a
  * fork or pruning defeats that. Either way the signature covers every byte, so a relay can alter nothing.
  */
@@ -31,10 +31,10 @@ public final class CompactEvent implements Message {
     private final Payload payload;
     private final boolean isWhole;
 
-    /** The event, where known. Simulated nodes share one sketch, and with it the work of completing it. */
+    /** The event, where known. Simulated nodes share one object, and with it the work of completing it. */
     private final @Nullable Event event;
 
-    /** Set, if at all, before the sketch is handed to the replica's thread. */
+    /** Set, if at all, before this is handed to the replica's thread. */
     private @Nullable PublicKey checkedKey;
 
     private CompactEvent(
@@ -119,7 +119,7 @@ public final class CompactEvent implements Message {
         return 2 * sizeBytes(parentSlots.length, Payload.EMPTY, true) + payload.sizeBytes();
     }
 
-    /** The event, if the sketch came whole. */
+    /** The event, if it came whole. */
     public @Nullable Event wholeEvent() {
         return isWhole ? event : null;
     }

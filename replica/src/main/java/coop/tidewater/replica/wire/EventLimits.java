@@ -24,18 +24,18 @@ public final class EventLimits {
     }
 
     /** The encoding itself allows only one parent for each creator, in order, and none of a higher round. */
-    public static boolean allow(CompactEvent sketch, int rosterSize) {
-        EventRef ref = sketch.ref();
-        int parents = sketch.parentCount();
-        boolean hasSelfParent = parents > 0 && Slot.creatorOf(sketch.parentSlot(0)) == ref.creator();
+    public static boolean allow(CompactEvent compact, int rosterSize) {
+        EventRef ref = compact.ref();
+        int parents = compact.parentCount();
+        boolean hasSelfParent = parents > 0 && Slot.creatorOf(compact.parentSlot(0)) == ref.creator();
         boolean continuesItsChain = ref.index() == 0
-                ? !hasSelfParent || Slot.roundOf(sketch.parentSlot(0)) < ref.round()
-                : hasSelfParent && sketch.parentSlot(0) == ref.packedSlot() - 1;
+                ? !hasSelfParent || Slot.roundOf(compact.parentSlot(0)) < ref.round()
+                : hasSelfParent && compact.parentSlot(0) == ref.packedSlot() - 1;
         return continuesItsChain
                 && ref.creator() < rosterSize
-                && (parents == 0 || Slot.creatorOf(sketch.parentSlot(parents - 1)) < rosterSize)
+                && (parents == 0 || Slot.creatorOf(compact.parentSlot(parents - 1)) < rosterSize)
                 && ref.index() <= maxIndex(rosterSize)
-                && sketch.payload().sizeBytes()
+                && compact.payload().sizeBytes()
                         <= (ref.index() < FREE_EVENTS_PER_ROUND ? maxPayloadBytes(rosterSize) : 0);
     }
 }

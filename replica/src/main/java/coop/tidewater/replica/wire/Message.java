@@ -43,13 +43,13 @@ public sealed interface Message
     int PULL = 3;
     int STATUS = 4;
     int ECHO = 5;
-    int PARCEL = 6;
+    int FORWARD_BATCH = 6;
     int DECLINED = 7;
     int SHARE = 8;
     int FETCH = 9;
     int BLOCKS = 10;
     int VOUCH = 11;
-    int WARNING = 12;
+    int FORK_ALERT = 12;
     int CERTIFIED = 13;
     int ASK_OFFER = 20;
     int OFFER = 21;
@@ -72,11 +72,12 @@ public sealed interface Message
             case BARE_EVENT -> CompactEvent.decode(in, network, false);
             case WHOLE_EVENT -> CompactEvent.decode(in, network, true);
             case VOUCH -> Vouch.decode(in);
-            case WARNING -> new ForkAlert(ForkProof.decode(in));
+            case FORK_ALERT -> new ForkAlert(ForkProof.decode(in));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, EventRequest::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
-            case PARCEL -> new ForwardBatch(in.varint(), in.list(ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
+            case FORWARD_BATCH ->
+                new ForwardBatch(in.varint(), in.list(ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
             case DECLINED -> new Declined(in.varint());
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
             case CERTIFIED -> new Certified(CertifiedHeader.decode(in));
@@ -113,11 +114,11 @@ public sealed interface Message
         }
     }
 
-    /** The receiver keeps naming the events of a creator that has forked. */
+    /** The receiver keeps choosing parents of a creator that has forked. */
     record ForkAlert(ForkProof proof) implements Message {
         @Override
         public void encode(Encoder out) {
-            proof.encode(out.octet(WARNING));
+            proof.encode(out.octet(FORK_ALERT));
         }
     }
 
@@ -184,7 +185,7 @@ public sealed interface Message
 
         @Override
         public void encode(Encoder out) {
-            out.octet(PARCEL).varint(number).list(items, Item::encode).flag(insists);
+            out.octet(FORWARD_BATCH).varint(number).list(items, Item::encode).flag(insists);
         }
     }
 
