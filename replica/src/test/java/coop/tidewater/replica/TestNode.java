@@ -1,12 +1,15 @@
 package coop.tidewater.replica;
 
 import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.host.Signer;
 import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
@@ -21,6 +24,9 @@ import java.util.stream.IntStream;
 
 /** What a part of the replica is given: node 0 of a roster, connected to all the others, with a clock that the test moves. */
 public final class TestNode implements Clock {
+    public static final SignatureChecks ALL_SIGNATURES_HOLD = new SignatureChecks(Hash.ZERO, (Signer)
+            Proxy.newProxyInstance(Signer.class.getClassLoader(), new Class<?>[] {Signer.class}, (_, _, _) -> true));
+
     public record Sent(int peer, Message message) {}
 
     public final List<Sent> sent = new ArrayList<>();

@@ -29,12 +29,16 @@ final class BufferedEvents {
         roomBytes = Math.max(MIN_SENDER_BUFFER_BYTES, BUFFER_BYTES / rosterSize);
     }
 
+    boolean hasRoomFor(int sender) {
+        return sender == BufferedEvent.FROM_LOG || bytesBySender.getOrDefault(sender, 0L) < roomBytes;
+    }
+
     /** False if its sender has no room left. */
     boolean add(BufferedEvent event) {
         if (event.isWaiting) {
             return true;
         }
-        if (event.sender != BufferedEvent.FROM_LOG && bytesBySender.getOrDefault(event.sender, 0L) >= roomBytes) {
+        if (!hasRoomFor(event.sender)) {
             return false;
         }
         bySlot.computeIfAbsent(keyOf(event.ref().packedSlot()), _ -> new ArrayList<>(1))
@@ -54,6 +58,7 @@ final class BufferedEvents {
             });
             bytesBySender.merge(event.sender, -event.event.heapBytes(), Long::sum);
             event.isWaiting = false;
+            event.awaited.forEach(parent -> parent.hasLostADependent = true);
             slowdown.buffered(event.ref().creator(), -1);
             size--;
         }

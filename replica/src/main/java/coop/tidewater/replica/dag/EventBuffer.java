@@ -109,12 +109,24 @@ public final class EventBuffer {
             }
         } else if (reputation.isSuspect(sender, Role.SENDER) || !EventLimits.allow(event, roster.size())) {
             counters.add(Mark.EVENTS_REJECTED);
+        } else if (!buffered.hasRoomFor(sender) && !hasAllItsParents(event)) {
+            // It could not wait. To pay for it, or to give up a copy for it, would let its sender do that again and
+            // again.
+            counters.add(Mark.EVENTS_OVER_LIMIT);
         } else if (copy == null) {
             consider(sender, event);
         } else if (isSigned(sender, event)) {
             buffered.remove(copy);
             take(new BufferedEvent(event, sender, copy.sponsor, copy.arrivedMillis, copy.isOutOfTurn));
         }
+    }
+
+    private boolean hasAllItsParents(CompactEvent event) {
+        Event whole = event.wholeEvent();
+        return whole == null
+                ? event.completedFrom(graph).isPresent()
+                : whole.parents().stream()
+                        .allMatch(parent -> parent.round() < graph.floor() || graph.find(parent) != null);
     }
 
     private boolean isPushed(int sender, EventRef ref) {
@@ -246,9 +258,6 @@ public final class EventBuffer {
     private void take(BufferedEvent event) {
         ready.add(event);
         admitReady();
-        if (event.isWaiting) {
-            missing.arrived(event);
-        }
     }
 
     private void admitReady() {
@@ -256,6 +265,9 @@ public final class EventBuffer {
             Event event = complete(next);
             if (event != null) {
                 admit(next, event);
+            }
+            if (next.isWaiting) {
+                missing.arrived(next);
             }
         }
     }

@@ -29,6 +29,9 @@ final class MissingEvent {
     /** Whether it has holders or sponsors that were not yet passed on to what it waits for. */
     boolean hasNews;
 
+    /** Whether a dependent has left the buffer. Its memory counts against nobody now, so it must be let go. */
+    boolean hasLostADependent;
+
     boolean isOpen = true;
 
     /** When to ask next whether its slot holds another event elsewhere. */

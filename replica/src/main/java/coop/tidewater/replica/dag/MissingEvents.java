@@ -124,7 +124,7 @@ final class MissingEvents {
         return copy == null || (copy.isWantedInFull && missing.request.isExact()) ? null : copy;
     }
 
-    /** The event has been taken from its sender, and is in the graph or in the buffer. */
+    /** The event is in the buffer and has begun to wait, for the first time or for other parents than before. */
     void arrived(BufferedEvent event) {
         for (MissingEvent missing : metBy(event.ref())) {
             if (copyOf(missing) != null) {
@@ -261,7 +261,8 @@ final class MissingEvents {
                     close(missing, _ -> {});
                     continue;
                 }
-            } else if (!missing.dependents.getFirst().isWaiting) {
+            } else if (missing.hasLostADependent) {
+                missing.hasLostADependent = false;
                 missing.dependents.removeIf(dependent -> !dependent.isWaiting);
             }
             if (copy == null) {

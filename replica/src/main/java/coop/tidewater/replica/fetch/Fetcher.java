@@ -3,6 +3,7 @@ package coop.tidewater.replica.fetch;
 import static coop.tidewater.replica.Tuning.ANYONE_EVERY_TRIES;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.replica.host.Clock;
@@ -44,6 +45,9 @@ public final class Fetcher<K> {
         int window = policy.minWindow;
         int awaited;
 
+        /** The requests that wait for room in its window. */
+        int queued;
+
         /** Also counts what was given up on: a late answer is still taken, or a thin link would never get one. */
         long unanswered;
 
@@ -62,12 +66,16 @@ public final class Fetcher<K> {
     private final class Request {
         final K item;
         final long number = ++requestsMade;
+        final long wantedMillis = clock.nowMillis();
         long dueMillis;
         long askedMillis;
         int tries;
 
         @Nullable
         Source asked;
+
+        @Nullable
+        Source queuedFor;
 
         Request(K item) {
             this.item = item;
@@ -215,8 +223,8 @@ public final class Fetcher<K> {
             if (!isSuspect(late.peer)) {
                 reputation.report(late.peer.id, Offence.UNANSWERED);
             }
-            release(request);
         }
+        release(request);
     }
 
     private long maxExcessMillis() {
@@ -226,18 +234,25 @@ public final class Fetcher<K> {
     /** Returns how long to wait. Suspects are asked only for what nobody else holds, and anyone for what nobody does. */
     private long tryAgain(Request request) {
         Predicate<Peer> holders = holdersOf.apply(request.item);
-        for (Predicate<Peer> isFit :
-                List.<Predicate<Peer>>of(holders.and(peer -> !isSuspect(peer)), holders, _ -> true)) {
+        for (Predicate<Peer> isFit : List.of(holders.and(peer -> !isSuspect(peer)), holders)) {
             Peer free = peers.choose(isFit.and(this::hasRoom), this::cost);
             if (free != null) {
                 return ask(free, request);
             }
             Peer busy = peers.choose(isFit, this::cost);
             if (busy != null) {
-                return random.nextLong(1 + sourceOf(busy).answerMillis());
+                return queue(sourceOf(busy), request);
             }
         }
-        return SWEEP_MILLIS;
+        askAnyone(request.item, _ -> true);
+        return Math.clamp(clock.nowMillis() - request.wantedMillis, SWEEP_MILLIS, STALL_MILLIS);
+    }
+
+    /** However many wait for a peer, together they look for room only about as often as it has any. */
+    private long queue(Source busy, Request request) {
+        request.queuedFor = busy;
+        busy.queued++;
+        return random.nextLong(1 + busy.answerMillis() * Math.ceilDiv(busy.queued, 2 * busy.window));
     }
 
     private long ask(Peer peer, Request request) {
@@ -247,13 +262,17 @@ public final class Fetcher<K> {
         source.awaited++;
         send(peer, request.item);
         if (++request.tries % ANYONE_EVERY_TRIES == 0) {
-            // A long shot, which is not waited for and is held against nobody.
-            Peer anyone = peers.choose(other -> other.id != peer.id, _ -> random.nextDouble());
-            if (anyone != null) {
-                send(anyone, request.item);
-            }
+            askAnyone(request.item, other -> other.id != peer.id);
         }
         return 2 * source.answerMillis() + policy.patienceMillis;
+    }
+
+    /** A long shot. It takes no room and is held against nobody, since the item may not exist. */
+    private void askAnyone(K item, Predicate<Peer> isFit) {
+        Peer anyone = peers.choose(isFit, _ -> random.nextDouble());
+        if (anyone != null) {
+            send(anyone, item);
+        }
     }
 
     private void send(Peer peer, K item) {
@@ -272,13 +291,17 @@ public final class Fetcher<K> {
 
     private double cost(Peer peer) {
         Source source = sourceOf(peer);
-        return (source.answerMillis() + 1) * (1 + (double) source.awaited / source.window);
+        return (source.answerMillis() + 1) * (1 + (double) (source.awaited + source.queued) / source.window);
     }
 
     private void release(Request request) {
         if (request.asked != null) {
             request.asked.awaited--;
             request.asked = null;
+        }
+        if (request.queuedFor != null) {
+            request.queuedFor.queued--;
+            request.queuedFor = null;
         }
     }
 

@@ -213,22 +213,25 @@ public final class BlockSync {
         }
         long first = answer.blocks().getFirst().header().height();
         fetcher.received(first, peer);
-        if (stretches.remove(first) != null) {
-            usualBlockBytes += ((double) answer.sizeBytes() / answer.blocks().size() - usualBlockBytes) / SMOOTHING;
+        Integer count = stretches.remove(first);
+        if (count != null) {
+            keep(peer, answer, first, count);
         }
-        answer.blocks().forEach(block -> keep(new Arrival(peer, block)));
         handOver();
         wantWhatIsLacking();
     }
 
-    private void keep(Arrival arrival) {
-        long ahead = arrival.block.header().height() - certifier.nextUncertifiedHeight();
-        boolean fits = ahead == 0 || arrivedBytes + arrival.block.body().length <= UNCHECKED_BYTES;
-        if (ahead >= 0
-                && ahead <= (long) STRETCHES_UNDER_WAY * BLOCKS_AHEAD
-                && fits
-                && arrivals.putIfAbsent(arrival.block.header().height(), arrival) == null) {
-            arrivedBytes += arrival.block.body().length;
+    /** Only what was asked for: junk from further ahead would hold the room until its turn came. The next stretch needs no room. */
+    private void keep(int peer, Message.Blocks answer, long first, int count) {
+        boolean isNext = first <= certifier.nextUncertifiedHeight();
+        for (Block block : answer.blocks()) {
+            long height = block.header().height();
+            if (height >= first
+                    && height < first + count
+                    && (isNext || arrivedBytes + block.body().length <= UNCHECKED_BYTES)
+                    && arrivals.putIfAbsent(height, new Arrival(peer, block)) == null) {
+                arrivedBytes += block.body().length;
+            }
         }
     }
 
@@ -247,15 +250,25 @@ public final class BlockSync {
                 break;
             }
             drop(header.height());
-            if (header.height() == next && !certifier.fetched(first.block)) {
-                counters.add(Mark.BLOCKS_REJECTED);
-                peers.reputation().report(first.peer, Offence.FORGED_ANSWER);
-                List.copyOf(arrivals.values()).stream()
-                        .filter(other -> other.peer == first.peer)
-                        .forEach(other -> drop(other.block.header().height()));
+            if (header.height() == next) {
+                check(first);
             }
         }
         return arrivals.size() < before;
+    }
+
+    /** Only a block that has proved genuine tells how long blocks are, or one answer of junk would shorten all the stretches. */
+    private void check(Arrival arrival) {
+        boolean needsItsBody = arrival.block.header().height() == certifier.nextHeight();
+        if (!certifier.fetched(arrival.block)) {
+            counters.add(Mark.BLOCKS_REJECTED);
+            peers.reputation().report(arrival.peer, Offence.FORGED_ANSWER);
+            List.copyOf(arrivals.values()).stream()
+                    .filter(other -> other.peer == arrival.peer)
+                    .forEach(other -> drop(other.block.header().height()));
+        } else if (needsItsBody) {
+            usualBlockBytes += (Message.PACKET_BYTES + arrival.block.body().length - usualBlockBytes) / SMOOTHING;
+        }
     }
 
     private void drop(long height) {

@@ -11,17 +11,20 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Pace;
-import coop.tidewater.replica.host.SignatureChecks;
-import coop.tidewater.replica.host.Signer;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
-import java.lang.reflect.Proxy;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,8 +33,6 @@ class EventBufferTest implements EventBuffer.Listener {
     private static final int DEPTH = 2;
     private static final int LIAR = 1;
     private static final Pace PACE = Pace.standard(SEATS);
-    private static final Signer ALL_SIGNATURES_HOLD = (Signer)
-            Proxy.newProxyInstance(Signer.class.getClassLoader(), new Class<?>[] {Signer.class}, (_, _, _) -> true);
 
     private final TestNode node = new TestNode(SEATS);
     private final Hashgraph graph = new Hashgraph(SEATS, Rules.standard(SEATS).withDepth(DEPTH));
@@ -44,7 +45,7 @@ class EventBufferTest implements EventBuffer.Listener {
             new Slowdown(SEATS, node.roster.tolerated(), 0, PACE.eventMillis(), graph::decidedRound),
             node.peers,
             node.sendQueue,
-            new SignatureChecks(Hash.ZERO, ALL_SIGNATURES_HOLD),
+            TestNode.ALL_SIGNATURES_HOLD,
             node,
             node.counters,
             this);
@@ -87,6 +88,100 @@ class EventBufferTest implements EventBuffer.Listener {
         assertThat(requests()).contains(EventRequest.exactly(early.ref()));
     }
 
+    /** A liar that has opened all the requests that it may gets its events' parents asked for one at a time. */
+    @Test
+    void anHonestNeedReachesAForkThatIsFoundToBeMissingOnlyLater() {
+        Event shown = event(LIAR, 0);
+        Event fork = event(LIAR, 0);
+        Event first = event(0, 0);
+        Event onBoth = event(2, 0, first, fork);
+        Event liarsChild = event(LIAR, 1, shown, onBoth);
+        Event honestChild = event(3, 0, onBoth);
+        node.pass(10_000);
+
+        buffer.receive(LIAR, CompactEvent.bare(shown));
+        buffer.receive(LIAR, CompactEvent.bare(liarsChild));
+        buffer.compare(LIAR, slotsThatDoNotExist());
+        buffer.receive(LIAR, CompactEvent.whole(onBoth));
+        buffer.receive(3, CompactEvent.bare(honestChild));
+        buffer.sweep(true);
+        buffer.receive(3, CompactEvent.whole(first));
+        buffer.sweep(true);
+        buffer.receive(3, CompactEvent.whole(fork));
+
+        assertThat(admitted).contains(fork, onBoth, honestChild);
+    }
+
+    /** Or it could keep a returning node from taking any event of an honest creator's, for as long as it liked. */
+    @Test
+    void aSenderWithoutRoomCannotSpendAnHonestCreatorsBudget() {
+        Event parent = event(2, 0);
+        Event child = event(2, 1, parent);
+        fillTheLiarsRoom();
+
+        for (int replay = 0; replay < 1_000; replay++) {
+            buffer.receive(LIAR, CompactEvent.bare(child));
+        }
+        buffer.receive(2, CompactEvent.bare(parent));
+        buffer.receive(2, CompactEvent.bare(child));
+
+        assertThat(admitted).contains(parent, child);
+    }
+
+    @Test
+    void norPutOutAWaitingEventBySendingItInFull() {
+        Event parent = event(2, 0);
+        Event child = event(2, 1, parent);
+        fillTheLiarsRoom();
+
+        buffer.receive(2, CompactEvent.bare(child));
+        buffer.receive(LIAR, CompactEvent.whole(child));
+        buffer.receive(LIAR, CompactEvent.whole(parent));
+
+        assertThat(admitted).contains(parent, child);
+    }
+
+    /** In a stall no floor passes the missing parent, and liars could fill their room anew every half minute. */
+    @Test
+    void anEventThatIsDroppedIsLetGoThoughOthersStillWaitForItsParent() {
+        var nowhere = new EventRef(new Slot(2, 0, 0), Hash.ZERO);
+        Event kept = event(new Slot(LIAR, 1, 0), List.of(nowhere));
+        buffer.receive(LIAR, CompactEvent.bare(kept));
+        Reference<Event> dropped = sent(event(new Slot(LIAR, 2, 0), List.of(nowhere)));
+        node.pass(Tuning.BUFFER_MILLIS);
+        buffer.receive(LIAR, CompactEvent.bare(event(new Slot(LIAR, 3, 0), List.of(kept.ref()))));
+
+        node.pass(1);
+        buffer.sweep(true);
+        System.gc();
+
+        assertThat(buffer.size()).isEqualTo(2);
+        assertThat(dropped.get()).isNull();
+    }
+
+    private Reference<Event> sent(Event event) {
+        buffer.receive(LIAR, CompactEvent.bare(event));
+        return new WeakReference<>(event);
+    }
+
+    private void fillTheLiarsRoom() {
+        Payload payload = Payload.decode(
+                new Decoder(new Encoder().bytes(new byte[1 << 20]).toBytes()));
+        for (int junk = 0; buffer.size() == junk; junk++) {
+            var heldBack = new EventRef(new Slot(LIAR, 1 + junk / 10, 2 * (junk % 10)), Hash.ZERO);
+            var slot = new Slot(LIAR, heldBack.round(), heldBack.index() + 1);
+            buffer.receive(LIAR, CompactEvent.bare(event(slot, List.of(heldBack), payload)));
+            node.pass(10_000);
+        }
+        assertThat(buffer.size()).isEqualTo(Tuning.BUFFER_BYTES / SEATS >> 20);
+    }
+
+    private static long[] slotsThatDoNotExist() {
+        return IntStream.range(0, Tuning.MISSING_EVENTS / SEATS)
+                .mapToLong(junk -> Slot.pack(2, 1 + junk / 100, junk % 100))
+                .toArray();
+    }
+
     private List<EventRequest> requests() {
         buffer.tick(true);
         return node.sent.stream()
@@ -120,8 +215,12 @@ class EventBufferTest implements EventBuffer.Listener {
     }
 
     private Event event(Slot slot, List<EventRef> parents) {
+        return event(slot, parents, Payload.EMPTY);
+    }
+
+    private Event event(Slot slot, List<EventRef> parents, Payload payload) {
         return Event.create(
-                Hash.ZERO, 0, slot, parents, ++timeMillis, Payload.EMPTY, _ -> Signature.of(new byte[Signature.BYTES]));
+                Hash.ZERO, 0, slot, parents, ++timeMillis, payload, _ -> Signature.of(new byte[Signature.BYTES]));
     }
 
     @Override

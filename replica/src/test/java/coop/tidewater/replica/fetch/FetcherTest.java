@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,9 +22,10 @@ class FetcherTest {
     private final TestNode node = new TestNode(7);
     private final Map<String, Set<Integer>> holders = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
+    private int visits;
     private final Fetcher<String> fetcher = new Fetcher<>(
             new Fetcher.Policy(60, 1, WINDOW),
-            item -> peer -> holders.get(item).contains(peer.id),
+            this::holdersOf,
             (peer, item) -> asks.add(new Ask(peer.id, item)),
             node.peers,
             node);
@@ -54,6 +57,36 @@ class FetcherTest {
         want("sound", 2);
 
         assertThat(asks.getLast()).isEqualTo(new Ask(2, "sound"));
+    }
+
+    @Test
+    void norDoTheyOnceTheLiarThatNamedThemHasHungUp() {
+        IntStream.range(0, 1_000).forEach(junk -> want("junk " + junk, 1));
+        node.peers.disconnected(1);
+        run(5_000);
+        want("sound", 2);
+
+        assertThat(asks.getLast()).isEqualTo(new Ask(2, "sound"));
+        assertThat(node.reputation.isSuspect(2, Offence.Role.SOURCE)).isFalse();
+    }
+
+    @Test
+    void whatNobodyIsKnownToHoldIsAskedOfEverybodyInTime() {
+        want("orphaned");
+        run(120_000);
+
+        assertThat(asks).map(Ask::peer).contains(1, 2, 3, 4, 5, 6);
+    }
+
+    /** Each look at a request goes through all the peers, on the replica's one thread. */
+    @Test
+    void itemsThatWaitForALiarAreLookedAtNoFasterThanItCouldBeAsked() {
+        IntStream.range(0, 1_000).forEach(junk -> want("junk " + junk, 1));
+        visits = 0;
+        asks.clear();
+        run(60_000);
+
+        assertThat(visits).isLessThan(20 * asks.size());
     }
 
     @Test
@@ -95,6 +128,11 @@ class FetcherTest {
         assertThat(fetcher.isOwedAnAnswerBy(1)).isTrue();
         fetcher.received("item", 1);
         assertThat(fetcher.isOwedAnAnswerBy(1)).isFalse();
+    }
+
+    private Predicate<Peer> holdersOf(String item) {
+        visits++;
+        return peer -> holders.get(item).contains(peer.id);
     }
 
     private void want(String item, Integer... heldBy) {
