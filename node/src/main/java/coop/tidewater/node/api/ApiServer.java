@@ -26,6 +26,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -268,7 +269,11 @@ public final class ApiServer implements AutoCloseable {
                 .addLast(
                         caller.socket().newMeter(),
                         new IdleStateHandler(0, Limits.IDLE_TIMEOUT.toMillis(), 0, TimeUnit.MILLISECONDS),
-                        new HttpServerCodec(),
+                        caller.newPieceCounter(),
+                        new HttpServerCodec(new HttpDecoderConfig()
+                                .setHeadersFactory(new FewHeaders())
+                                .setTrailersFactory(new FewHeaders())),
+                        caller.newPieceCounter(),
                         new HttpServerKeepAliveHandler(),
                         new WholeRequests(),
                         new Router(caller, ledger, pages, gallery, readTurns),

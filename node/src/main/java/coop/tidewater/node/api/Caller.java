@@ -5,6 +5,7 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
@@ -119,6 +120,17 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     void respondWith(Responder responder) {
         this.responder = responder;
+    }
+
+    /** Goes behind each decoder that cuts bytes into pieces, such as TLS records and chunks, which the next may hold. */
+    ChannelInboundHandler newPieceCounter() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object piece) {
+                partialBytes += ClientSocket.PIECE_BYTES;
+                context.fireChannelRead(piece);
+            }
+        };
     }
 
     /** The decoders have put a whole message together, and hold it no more. */

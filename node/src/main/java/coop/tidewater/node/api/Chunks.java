@@ -60,8 +60,7 @@ final class Chunks implements Responder {
     public void flush() {
         if (chunk.size() > 0) {
             ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
-            // One large answer must not leave a large buffer behind on a connection that stays open.
-            chunk = chunk.size() > 2 * CHUNK_BYTES ? new Encoder() : chunk.clear();
+            chunk = new Encoder(); // Nobody would count a buffer that an idle connection kept.
             channel.writeAndFlush(wrap.apply(bytes));
         }
     }

@@ -20,6 +20,9 @@ final class ClientSocket extends ChannelDuplexHandler {
     /** The most that is read, or sent, in one turn. */
     static final int SLICE_BYTES = 16 << 10;
 
+    /** What a buffer that is held takes beside its bytes. A client chooses their sizes, and can make each hold one byte. */
+    static final int PIECE_BYTES = 512;
+
     private static final int MAX_PREPAID_BYTES = 4 << 20;
 
     private final Source source;
@@ -58,7 +61,7 @@ final class ClientSocket extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext unused, Object bytes) {
         unread.add((ByteBuf) bytes);
-        unreadBytes += ((ByteBuf) bytes).capacity();
+        unreadBytes += heldBytes(bytes);
         changed.run();
     }
 
@@ -67,7 +70,11 @@ final class ClientSocket extends ChannelDuplexHandler {
 
     /** The size of what {@link #decodeNext} would pass on. */
     int nextBytes() {
-        return unread.element().capacity();
+        return heldBytes(unread.element());
+    }
+
+    private static int heldBytes(Object buffer) {
+        return ((ByteBuf) buffer).capacity() + PIECE_BYTES;
     }
 
     void decodeNext() {
@@ -94,10 +101,10 @@ final class ClientSocket extends ChannelDuplexHandler {
         return new ChannelOutboundHandlerAdapter() {
             @Override
             public void write(ChannelHandlerContext meter, Object message, ChannelPromise promise) {
-                int capacity = ((ByteBuf) message).capacity();
-                unsentBytes += capacity;
+                int bytes = heldBytes(message);
+                unsentBytes += bytes;
                 meter.write(message, promise.unvoid().addListener(_ -> {
-                    unsentBytes -= capacity;
+                    unsentBytes -= bytes;
                     changed.run();
                 }));
             }

@@ -58,7 +58,8 @@ final class ConnectionLimiter {
 
     /** Of equals, the connection that has been idle longest is the first to go. */
     void used(Caller caller) {
-        if (!leaving.contains(caller)) {
+        // A decoder may pass on one more message after the close.
+        if (!caller.isClosed() && !leaving.contains(caller)) {
             staying.set(caller, caller.source().path(), 1);
             report();
         }

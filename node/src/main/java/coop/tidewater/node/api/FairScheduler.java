@@ -24,23 +24,22 @@ final class FairScheduler {
 
     private static final double NANOS_PER_SECOND = 1e9;
 
-    /** @param work returns the nanoseconds that it is to be charged beyond those that it ran for */
-    private record Task(LongSupplier work, Runnable then) {}
-
-    static final class Job {
+    final class Job {
         private final Source source;
         private final List<FairShare> path;
-        private @Nullable Task task;
+        private final LongSupplier work;
+        private final Runnable then;
 
-        private Job(Source source, Task task) {
+        private Job(Source source, LongSupplier work, Runnable then) {
             this.source = source;
             this.path = source.path();
-            this.task = task;
+            this.work = work;
+            this.then = then;
         }
 
-        /** It keeps its place, but no longer what it was to work on. */
+        /** It must be waiting still. */
         void cancel() {
-            task = null;
+            waiting.withdraw(path, this);
         }
     }
 
@@ -70,9 +69,12 @@ final class FairScheduler {
         return this;
     }
 
-    /** @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first. */
+    /**
+     * @param work returns the nanoseconds that it is to be charged beyond those that it ran for
+     * @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first.
+     */
     void schedule(Source source, LongSupplier work, Runnable then) {
-        var job = new Job(source, new Task(work, then));
+        var job = new Job(source, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
         dispatchSoon();
@@ -117,39 +119,36 @@ final class FairScheduler {
     }
 
     private void begin(Job job) {
-        Task task = job.task;
-        if (task == null) {
-            return;
-        }
+
         job.source.jobs.remove(job);
         if (pool == null) {
-            end(job, task, timed(task));
+            end(job, timed(job));
             return;
         }
         freeSlots--;
         pool.execute(() -> {
             long nanos = 0;
             try {
-                nanos = timed(task);
+                nanos = timed(job);
             } finally {
                 long spentNanos = nanos;
                 post(loop, () -> {
                     freeSlots++;
                     dispatchSoon();
-                    end(job, task, spentNanos);
+                    end(job, spentNanos);
                 });
             }
         });
     }
 
-    private static long timed(Task task) {
+    private static long timed(Job job) {
         long startNanos = System.nanoTime();
-        return task.work().getAsLong() + System.nanoTime() - startNanos;
+        return job.work.getAsLong() + System.nanoTime() - startNanos;
     }
 
-    private void end(Job job, Task task, long workNanos) {
+    private void end(Job job, long workNanos) {
         long startNanos = System.nanoTime();
-        task.then().run();
+        job.then.run();
         long nanos = workNanos + System.nanoTime() - startNanos;
         waiting.charge(job.path, (double) nanos);
         ration.spend(nanos);

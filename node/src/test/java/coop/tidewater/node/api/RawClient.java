@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A socket that speaks just enough HTTP to misbehave, from any address of the loopback network. */
@@ -33,6 +34,22 @@ public record RawClient(Socket socket) implements AutoCloseable {
 
     public RawClient get(String path) throws IOException {
         return send("GET " + path + " HTTP/1.1\r\nHost: node\r\n\r\n");
+    }
+
+    RawClient openStream() throws IOException {
+        send("GET /v1/stream HTTP/1.1\r\nHost: node\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n");
+        status();
+        return this;
+    }
+
+    /** A WebSocket frame, masked with zeros. */
+    static String frame(int firstByte, String payload) {
+        int length = payload.length();
+        ByteBuffer head = length < 126
+                ? ByteBuffer.allocate(6).put((byte) firstByte).put((byte) (0x80 | length))
+                : ByteBuffer.allocate(14).put((byte) firstByte).put((byte) 0xff).putLong(length);
+        return new String(head.array(), ISO_8859_1) + payload;
     }
 
     RawClient post(byte[] batch) throws IOException {

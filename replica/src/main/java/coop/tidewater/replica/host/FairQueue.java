@@ -13,11 +13,15 @@ import java.util.function.Consumer;
  * {@link FairShare}s. At every step the share that has been {@linkplain #charge charged} least for its weight goes next, so a
  * share that asks for little never waits for the others' backlog, and what one leaves goes to whoever wants it.
  *
- * <p>A cost may be charged after the work, when it is known. A share is remembered for as long as it waits or is in debt.
+ * <p>A cost may be charged after the work, when it is known. A share is remembered for as long as it waits, and while it is in
+ * debt until some thousands of newer ones have come: strangers can make shares faster than the clock passes their debts.
  */
 public final class FairQueue<T> {
     private static final Comparator<Node<?>> LEAST_SERVED =
             Comparator.<Node<?>>comparingDouble(node -> node.served).thenComparingLong(node -> node.arrival);
+
+    /** After this many new shares, those that were idle all that time are forgotten. */
+    private static final int ARRIVALS_PER_SWEEP = 4_096;
 
     private static final class Node<T> {
         final FairShare share;
@@ -35,6 +39,7 @@ public final class FairQueue<T> {
         double childrenWeight;
         int size;
         boolean isNew = true;
+        boolean wasUsed;
 
         Node(FairShare share, double served, long arrival) {
             this.share = share;
@@ -45,6 +50,7 @@ public final class FairQueue<T> {
 
     private final Node<T> root = new Node<>(FairShare.equal(this), 0, 0);
     private long arrivals;
+    private long sweptArrivals;
 
     public boolean isEmpty() {
         return root.size == 0;
@@ -56,6 +62,10 @@ public final class FairQueue<T> {
 
     /** All paths in one queue must be equally long. */
     public void add(List<FairShare> path, T item) {
+        if (arrivals - sweptArrivals >= ARRIVALS_PER_SWEEP) {
+            sweptArrivals = arrivals;
+            sweep(root);
+        }
         Node<T> node = root;
         node.size++;
         for (FairShare share : path) {
@@ -78,13 +88,23 @@ public final class FairQueue<T> {
 
     /** Takes the oldest item of a line that is not empty, out of turn. */
     public T remove(List<FairShare> path) {
+        return shorten(path).removeFirst();
+    }
+
+    /** Takes back an item that waits in that line. */
+    public void withdraw(List<FairShare> path, T item) {
+        shorten(path).remove(item);
+    }
+
+    /** Gives a line from which the caller is to take one item. */
+    private ArrayDeque<T> shorten(List<FairShare> path) {
         Node<T> node = root;
         node.size--;
         for (FairShare share : path) {
             node = child(node, share);
             node.size--;
         }
-        return node.line.removeFirst();
+        return node.line;
     }
 
     public void charge(List<FairShare> path, double cost) {
@@ -122,18 +142,34 @@ public final class FairQueue<T> {
             parent.order.add(child);
             parent.childrenWeight += share.weight();
         }
+        child.wasUsed = true;
         return child;
     }
 
     /** A share whose turn comes while it has nothing waiting owes nothing, and is forgotten. */
     private Node<T> nextChild(Node<T> parent) {
         while (parent.order.first().size == 0) {
-            Node<T> idle = parent.order.removeFirst();
-            parent.children.remove(idle.share.key());
-            parent.childrenWeight -= idle.share.weight();
+            forget(parent, parent.order.first());
         }
         Node<T> next = parent.order.first();
         parent.clock = Math.max(parent.clock, next.served);
         return next;
+    }
+
+    private void sweep(Node<T> parent) {
+        for (Node<T> child : List.copyOf(parent.order)) {
+            if (child.size == 0 && !child.wasUsed) {
+                forget(parent, child);
+            } else {
+                child.wasUsed = false;
+                sweep(child);
+            }
+        }
+    }
+
+    private void forget(Node<T> parent, Node<T> idle) {
+        parent.order.remove(idle);
+        parent.children.remove(idle.share.key());
+        parent.childrenWeight -= idle.share.weight();
     }
 }

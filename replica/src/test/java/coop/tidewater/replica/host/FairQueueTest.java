@@ -2,6 +2,7 @@ package coop.tidewater.replica.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +55,22 @@ class FairQueueTest {
             served.addAll(serve(1, _ -> 1));
         }
         assertThat(Collections.frequency(served, pathOf("old"))).isGreaterThan(10);
+    }
+
+    /** Each is charged again after its turn, as a connection is for writing its answer, and never comes back. */
+    @Test
+    void endlessNewcomersAreForgottenThoughTheyLeaveInDebt() {
+        var keys = new ArrayList<WeakReference<Object>>();
+        for (int newcomer = 0; newcomer < 100_000; newcomer++) {
+            var key = new Object();
+            keys.add(new WeakReference<>(key));
+            add(pathOf(key), 1);
+            queue.charge(serve(1, _ -> 1).getFirst(), 10);
+        }
+
+        System.gc();
+        assertThat(keys.stream().filter(key -> !key.refersTo(null)).count()).isLessThan(10_000);
+        assertThat(queue.isEmpty()).isTrue();
     }
 
     private static List<FairShare> pathOf(Object key) {
