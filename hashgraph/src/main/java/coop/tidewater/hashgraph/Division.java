@@ -74,7 +74,7 @@ final class Division {
                 views.add(viewOf(parent));
             }
         }
-        return new Lineage(rosterSize, creator, round, views);
+        return new Lineage(rosterSize, creator, round, views, rounds);
     }
 
     private View viewOf(EventRef parent) {

@@ -138,7 +138,18 @@ public final class Hashgraph {
     /** The event that was first admitted in a slot. */
     public @Nullable Event first(long packedSlot) {
         Round round = rounds.find(Slot.roundOf(packedSlot));
-        return round == null ? null : round.first(packedSlot);
+        Vertex first = round == null ? null : round.first(packedSlot);
+        return first == null ? null : first.event();
+    }
+
+    /** Its name alone, which is quicker to get. */
+    public @Nullable EventRef firstRef(long packedSlot) {
+        Round round = rounds.find(Slot.roundOf(packedSlot));
+        return round == null ? null : round.firstRef(packedSlot);
+    }
+
+    public boolean holds(EventRef ref) {
+        return rounds.holds(ref);
     }
 
     public @Nullable Event find(EventRef ref) {

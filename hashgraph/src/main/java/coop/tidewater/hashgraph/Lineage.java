@@ -1,5 +1,7 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.hashgraph.store.Rounds;
+import coop.tidewater.hashgraph.store.Vertex;
 import coop.tidewater.hashgraph.view.ForkNumbers;
 import coop.tidewater.hashgraph.view.Newest;
 import coop.tidewater.hashgraph.view.Outlook;
@@ -7,7 +9,8 @@ import coop.tidewater.hashgraph.view.Sight;
 import coop.tidewater.hashgraph.view.View;
 import coop.tidewater.hashgraph.view.Witnesses;
 import coop.tidewater.protocol.event.Event;
-import java.util.ArrayList;
+import coop.tidewater.protocol.event.Slot;
+import java.util.BitSet;
 import java.util.List;
 
 /** What an event endorses and strongly sees, given its parents: the paper's <em>see</em> and <em>strongly see</em>. */
@@ -15,20 +18,25 @@ final class Lineage {
     private final int rosterSize;
     private final int creator;
     private final long round;
-    private final List<View> parents = new ArrayList<>();
+    private final Rounds rounds;
     private final Newest newest;
+    private final Outlook inherited;
+    private int generation;
 
     /** Of the parents, in their order, only those of {@code round} and the round before are given: no other matters. */
-    Lineage(int rosterSize, int creator, long round, List<View> parents) {
+    Lineage(int rosterSize, int creator, long round, List<View> parents, Rounds rounds) {
         this.rosterSize = rosterSize;
         this.creator = creator;
         this.round = round;
-        this.newest = new Newest(rosterSize);
+        this.rounds = rounds;
+        this.newest = new Newest(rosterSize, round);
+        this.inherited = new Outlook(rosterSize, round);
         for (View parent : parents) {
-            // An ancestor of an earlier parent adds nothing, and loses every tie. Most parents of a wide event are.
-            if (!newest.includes(parent.outlook())) {
-                newest.takeHigher(parent.newest(), parent.round() == round);
-                this.parents.add(parent);
+            // An ancestor of an earlier parent adds nothing, and loses every tie.
+            if (!newest.includes(parent)) {
+                newest.takeHigher(parent.newest());
+                inherited.fillFrom(parent.outlook());
+                generation = Math.max(generation, parent.round() == round ? parent.generation() + 1 : 0);
             }
         }
     }
@@ -42,9 +50,7 @@ final class Lineage {
         Sight sight = inherited(witnessRound);
         // Only a creator with an endorsed witness can have one strongly seen, and never a second.
         if (sight.stronglySeen().size() < sight.endorsed().size()) {
-            List<Witnesses> endorsements = newest.endorsements(witnessRound, creator);
-            endorsements.add(sight.endorsed());
-            Witnesses counted = Witnesses.commonTo(Rules.supermajorityOf(rosterSize), endorsements, rosterSize);
+            Witnesses counted = endorsedByASupermajority(witnessRound);
             Invariant.H1.check(counted.agreesWith(sight.stronglySeen()), round);
             sight.stronglySeen().fillFrom(counted);
         }
@@ -53,39 +59,38 @@ final class Lineage {
 
     /** What its parents endorse and strongly see, taken in their order. */
     Sight inherited(long witnessRound) {
-        var sight = Sight.blind(rosterSize);
-        for (View parent : parents) {
-            if (parent.outlook().covers(witnessRound)) {
-                Sight theirs = parent.outlook().of(witnessRound);
-                sight.endorsed().fillFrom(theirs.endorsed());
-                sight.stronglySeen().fillFrom(theirs.stronglySeen());
-            }
-        }
-        return sight;
+        return inherited.of(witnessRound);
     }
 
     /** Finishes the work for an event that is admitted. A witness endorses itself, whatever its parents do. */
     View view(Event event, Sight own, Sight previous, ForkNumbers forkNumbers) {
-        int forkNumber = 0;
+        int forkNumber = forkNumbers.of(event.ref());
         Witnesses endorsed = own.endorsed();
         if (event.slot().isWitness()) {
-            forkNumber = forkNumbers.of(event.ref());
             endorsed = new Witnesses(rosterSize);
             endorsed.add(creator, forkNumber);
             endorsed.fillFrom(own.endorsed());
         }
-        var outlook = new Outlook(event.slot(), new Sight(endorsed, own.stronglySeen()), previous);
-        newest.enterOwn(outlook);
-        return new View(outlook, newest, generation(), forkNumber);
+        newest.enterOwn(event.slot(), forkNumber);
+        var outlook = new Outlook(rosterSize, round, new Sight(endorsed, own.stronglySeen()), previous);
+        return new View(event.ref().packedSlot(), forkNumber, generation, outlook, newest);
     }
 
-    private int generation() {
-        int generation = 0;
-        for (View parent : parents) {
-            if (parent.round() == round) {
-                generation = Math.max(generation, parent.generation() + 1);
-            }
+    /** An event of a lower round endorses no witness of this one. The rest are ancestors, not below the floor, so held. */
+    private Witnesses endorsedByASupermajority(long witnessRound) {
+        BitSet others = newest.creatorsFrom(witnessRound);
+        others.clear(creator);
+        var endorsers = new Outlook[others.cardinality() + 1];
+        int supermajority = Rules.supermajorityOf(rosterSize);
+        if (endorsers.length < supermajority) {
+            return new Witnesses(rosterSize);
         }
-        return generation;
+        endorsers[0] = inherited;
+        for (int i = 1, other = others.nextSetBit(0); other >= 0; i++, other = others.nextSetBit(other + 1)) {
+            long slot = newest.slotOf(other);
+            Vertex vertex = rounds.get(Slot.roundOf(slot)).find(slot, newest.forkNumberOf(other));
+            endorsers[i] = Invariant.H3.require(vertex, "an ancestor").view().outlook();
+        }
+        return Outlook.endorsedIn(supermajority, endorsers, witnessRound);
     }
 }

@@ -60,8 +60,12 @@ final class Ordering {
     /** Gives each judge a mark, hands the marks down from children to parents, and keeps those that get them all. */
     private List<Vertex> received() {
         int marks = rule == Judges.ALL ? judges.size() : 1;
-        for (int i = 0; i < judges.size(); i++) {
-            judges.get(i).marks().set(i % marks);
+        for (int mark = 0; mark < marks; mark++) {
+            var alone = new BitSet();
+            alone.set(mark);
+            for (int i = mark; i < judges.size(); i += marks) {
+                judges.get(i).mark(alone);
+            }
         }
         var received = new ArrayList<Vertex>();
         for (long earlier = round; earlier >= cut; earlier--) {
@@ -84,7 +88,7 @@ final class Ordering {
             if (ref.round() >= cut) {
                 Vertex parent = ancestor(ref);
                 if (!parent.isOrdered()) {
-                    parent.marks().or(marks);
+                    parent.mark(marks);
                 }
             }
         }

@@ -38,18 +38,18 @@ public final class Memo {
 
     public Page page(long epoch, int rosterSize, long round) {
         if (!remembers) {
-            return new Page(new ForkNumbers(rosterSize), new ForkNumbers(0));
+            return new Page(new ForkNumbers(), new ForkNumbers());
         }
         synchronized (pages) {
             Page page = existing(epoch, rosterSize, round);
             if (page == null) {
-                // A view names witnesses of two rounds, so neighbouring pages must number them alike, whichever of
+                // A view names events of two rounds, so neighbouring pages must number them alike, whichever of
                 // the two came first or lasted longer.
                 Page above = existing(epoch, rosterSize, round + 1);
                 Page below = existing(epoch, rosterSize, round - 1);
                 page = new Page(
-                        above == null ? new ForkNumbers(rosterSize) : above.forkNumbersBelow,
-                        below == null ? new ForkNumbers(rosterSize) : below.forkNumbers);
+                        above == null ? new ForkNumbers() : above.forkNumbersBelow,
+                        below == null ? new ForkNumbers() : below.forkNumbers);
                 pages.values().removeIf(reference -> reference.refersTo(null));
                 pages.put(new PageKey(epoch, rosterSize, round), new WeakReference<>(page));
             }

@@ -29,13 +29,13 @@ public final class Round {
     private boolean wasDecidedLate;
 
     // The first event of each slot is in flat tables, by cell. Only forks need a hash table.
-    private @Nullable Event[] firstEvents = {};
+    private @Nullable EventRef[] firstRefs = {};
     private @Nullable Vertex[] firstVertices = {};
     private final BitSet forkedCells = new BitSet(0);
     private final Map<EventRef, Vertex> forks = new HashMap<>();
-    private final Map<WitnessName, Vertex> forkedWitnesses = new HashMap<>();
+    private final Map<ForkName, Vertex> forksByNumber = new HashMap<>();
 
-    private record WitnessName(int creator, int forkNumber) {}
+    private record ForkName(int cell, int forkNumber) {}
 
     Round(int rosterSize, Memo.Page page) {
         this.rosterSize = rosterSize;
@@ -52,21 +52,18 @@ public final class Round {
             witnesses.add(vertex);
         }
         int cell = cellOf(event.ref().packedSlot());
-        if (cell >= firstEvents.length) {
-            int cells = Math.max(2 * firstEvents.length, (event.slot().index() + 2) * rosterSize);
-            firstEvents = Arrays.copyOf(firstEvents, cells);
+        if (cell >= firstRefs.length) {
+            int cells = Math.max(2 * firstRefs.length, (event.slot().index() + 2) * rosterSize);
+            firstRefs = Arrays.copyOf(firstRefs, cells);
             firstVertices = Arrays.copyOf(firstVertices, cells);
         }
-        if (firstEvents[cell] == null) {
-            firstEvents[cell] = event;
+        if (firstRefs[cell] == null) {
+            firstRefs[cell] = event.ref();
             firstVertices[cell] = vertex;
         } else {
             forkedCells.set(cell);
             forks.put(event.ref(), vertex);
-            if (event.slot().isWitness()) {
-                forkedWitnesses.put(
-                        new WitnessName(event.creator(), vertex.view().forkNumber()), vertex);
-            }
+            forksByNumber.put(new ForkName(cell, vertex.view().forkNumber()), vertex);
         }
     }
 
@@ -117,15 +114,24 @@ public final class Round {
     }
 
     public @Nullable Vertex witness(int creator, int forkNumber) {
-        Vertex first = firstVertices[creator];
-        return first == null || first.view().forkNumber() == forkNumber
-                ? first
-                : forkedWitnesses.get(new WitnessName(creator, forkNumber));
+        return find(Slot.pack(creator, 0, 0), forkNumber);
     }
 
-    public @Nullable Event first(long packedSlot) {
+    public @Nullable Vertex find(long packedSlot, int forkNumber) {
+        Vertex first = first(packedSlot);
+        return first == null || first.view().forkNumber() == forkNumber
+                ? first
+                : forksByNumber.get(new ForkName(cellOf(packedSlot), forkNumber));
+    }
+
+    public @Nullable Vertex first(long packedSlot) {
         int cell = cellOf(packedSlot);
-        return cell < firstEvents.length ? firstEvents[cell] : null;
+        return cell < firstVertices.length ? firstVertices[cell] : null;
+    }
+
+    public @Nullable EventRef firstRef(long packedSlot) {
+        int cell = cellOf(packedSlot);
+        return cell < firstRefs.length ? firstRefs[cell] : null;
     }
 
     public boolean isForked(long packedSlot) {
@@ -134,17 +140,12 @@ public final class Round {
 
     @Nullable
     Vertex find(EventRef ref) {
-        Event first = first(ref.packedSlot());
-        if (first == null) {
-            return null;
-        }
-        return ref.equals(first.ref()) ? firstVertices[cellOf(ref.packedSlot())] : forks.get(ref);
+        return ref.equals(firstRef(ref.packedSlot())) ? first(ref.packedSlot()) : forks.get(ref);
     }
 
     /** Touches one table only: with a shared memo this is most of what a node does for an event. */
     boolean holds(EventRef ref) {
-        Event first = first(ref.packedSlot());
-        return first != null && (ref.equals(first.ref()) || forks.containsKey(ref));
+        return ref.equals(firstRef(ref.packedSlot())) || forks.containsKey(ref);
     }
 
     private int cellOf(long packedSlot) {

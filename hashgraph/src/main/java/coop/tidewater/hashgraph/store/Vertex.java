@@ -33,12 +33,18 @@ public final class Vertex {
         ordered = true;
     }
 
-    /** Room for a walk of the graph to leave marks in, which spares it a hash table. The walk must take them back. */
-    public BitSet marks() {
+    /**
+     * A walk of the graph leaves its marks here, which spares it a hash table, and must take them back. Sets of marks are
+     * shared, and never changed.
+     */
+    @SuppressWarnings("ReferenceEquality") // Only a short cut: usually all have the same set.
+    public void mark(BitSet more) {
         if (marks == null) {
-            marks = new BitSet();
+            marks = more;
+        } else if (marks != more) {
+            marks = (BitSet) marks.clone();
+            marks.or(more);
         }
-        return marks;
     }
 
     public @Nullable BitSet takeMarks() {

@@ -1,15 +1,14 @@
 package coop.tidewater.hashgraph.view;
 
 import coop.tidewater.protocol.event.Slot;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
 /**
- * Each creator's newest event among an event's ancestors, if that is in the event's round or the one before.
+ * Each creator's newest event among an event's ancestors, if that is in the event's round or the one before. It is known
+ * by its slot and its {@linkplain ForkNumbers fork number}, so the table holds no reference for a collector to follow.
  *
- * <p>Merging these is the one step that costs parents × roster. So the slots are kept as rows of bits, a bit per
+ * <p>Merging these is the one step that costs parents × roster. So the numbers are kept as rows of bits, a bit per
  * creator, and are compared 64 creators at a time.
  */
 public final class Newest {
@@ -18,76 +17,72 @@ public final class Newest {
     private static final int LATER_ROUND = 1;
     private static final int FIRST_DIGIT = 2;
 
-    private final int wordsPerRow;
-    private final @Nullable Outlook[] outlooks;
-    private long[] bits;
+    private static final long[] NO_ROWS = {};
 
-    public Newest(int rosterSize) {
+    private final long round;
+    private final int wordsPerRow;
+    private long[] slots;
+    private long[] forkNumbers = NO_ROWS;
+
+    public Newest(int rosterSize, long round) {
+        this.round = round;
         wordsPerRow = Math.ceilDiv(rosterSize, Long.SIZE);
-        outlooks = new Outlook[rosterSize];
-        bits = new long[FIRST_DIGIT * wordsPerRow];
+        slots = new long[FIRST_DIGIT * wordsPerRow];
+    }
+
+    /** The creators whose newest event is in this round, which is one of the two, or above it. */
+    public BitSet creatorsFrom(long lowestRound) {
+        int at = (lowestRound == round ? LATER_ROUND : PRESENT) * wordsPerRow;
+        return BitSet.valueOf(Arrays.copyOfRange(slots, at, at + wordsPerRow));
+    }
+
+    /** The packed slot of the creator's newest event, or -1. */
+    public long slotOf(int creator) {
+        int rows = column(slots, creator);
+        return (rows >> PRESENT & 1) == 0
+                ? -1
+                : Slot.pack(creator, round - 1 + (rows >> LATER_ROUND & 1), rows >> FIRST_DIGIT);
+    }
+
+    public int forkNumberOf(int creator) {
+        return column(forkNumbers, creator);
     }
 
     /** If true, the event is an ancestor of one already merged. False proves nothing. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean includes(Outlook event) {
-        return outlooks[event.slot().creator()] == event;
+    public boolean includes(View event) {
+        int creator = Slot.creatorOf(event.packedSlot());
+        return slotOf(creator) == event.packedSlot() && forkNumberOf(creator) == event.forkNumber();
     }
 
     /** Enters the event itself, unless it is a liar's and descends from a slot of its own that is as high. */
-    public void enterOwn(Outlook own) {
-        Slot slot = own.slot();
-        Outlook held = outlooks[slot.creator()];
-        if (held != null && held.slot().compareTo(slot) >= 0) {
-            return;
+    public void enterOwn(Slot slot, int forkNumber) {
+        if (slotOf(slot.creator()) < slot.packed()) {
+            slots = withColumn(slots, slot.creator(), slot.index() << FIRST_DIGIT | 1 << LATER_ROUND | 1 << PRESENT);
+            forkNumbers = withColumn(forkNumbers, slot.creator(), forkNumber);
         }
-        long creatorBit = 1L << slot.creator();
-        int rows = slot.index() << FIRST_DIGIT | 1 << LATER_ROUND | 1 << PRESENT;
-        for (int at = slot.creator() / Long.SIZE; at < bits.length || rows != 0; at += wordsPerRow, rows >>= 1) {
-            replace(at, creatorBit, (rows & 1) == 1 ? creatorBit : 0);
-        }
-        outlooks[slot.creator()] = own;
-    }
-
-    /** What the newest events of all creators but one endorse among the witnesses of a round. */
-    public List<Witnesses> endorsements(long witnessRound, int exceptCreator) {
-        var endorsements = new ArrayList<Witnesses>(outlooks.length);
-        for (int creator = 0; creator < outlooks.length; creator++) {
-            Outlook outlook = outlooks[creator];
-            if (creator != exceptCreator && outlook != null && outlook.covers(witnessRound)) {
-                endorsements.add(outlook.of(witnessRound).endorsed());
-            }
-        }
-        return endorsements;
     }
 
     /** Takes a parent's entries where their slots are higher, so that a tie goes to the earlier parent. */
-    public void takeHigher(Newest parent, boolean sameRound) {
-        int length = Math.max(bits.length, parent.bits.length);
+    public void takeHigher(Newest parent) {
+        boolean isSameRound = parent.round == round;
         for (int word = 0; word < wordsPerRow; word++) {
             int presentAt = PRESENT * wordsPerRow + word;
             int laterAt = LATER_ROUND * wordsPerRow + word;
             int digitsAt = FIRST_DIGIT * wordsPerRow + word;
             // For a parent of the round before, its later round is our earlier one, and its earlier one is too old.
-            long present = parent.bits[sameRound ? presentAt : laterAt];
-            long later = sameRound ? parent.bits[laterAt] : 0;
+            long present = parent.slots[isSameRound ? presentAt : laterAt];
+            long later = isSameRound ? parent.slots[laterAt] : 0;
 
             long higher = 0;
-            for (int at = digitsAt; at < length; at += wordsPerRow) {
-                higher = exceeds(parent.wordAt(at), wordAt(at), higher);
+            for (int at = digitsAt; at < Math.max(slots.length, parent.slots.length); at += wordsPerRow) {
+                higher = exceeds(wordAt(parent.slots, at), wordAt(slots, at), higher);
             }
-            higher = present & exceeds(present, bits[presentAt], exceeds(later, bits[laterAt], higher));
-            if (higher == 0) {
-                continue;
-            }
-            replace(presentAt, higher, present);
-            replace(laterAt, higher, later);
-            for (int at = digitsAt; at < length; at += wordsPerRow) {
-                replace(at, higher, parent.wordAt(at));
-            }
-            for (; higher != 0; higher &= higher - 1) {
-                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(higher);
-                outlooks[creator] = parent.outlooks[creator];
+            higher = present & exceeds(present, slots[presentAt], exceeds(later, slots[laterAt], higher));
+            if (higher != 0) {
+                slots[presentAt] |= higher;
+                slots[laterAt] |= later & higher;
+                slots = withRowsOf(parent.slots, slots, digitsAt, higher);
+                forkNumbers = withRowsOf(parent.forkNumbers, forkNumbers, word, higher);
             }
         }
     }
@@ -97,18 +92,43 @@ public final class Newest {
         return (digit & ~otherDigit) | (~(digit ^ otherDigit) & belowThem);
     }
 
-    private long wordAt(int at) {
-        return at < bits.length ? bits[at] : 0;
+    /** The number that a creator's bits spell, the first row being its lowest digit. */
+    private int column(long[] rows, int creator) {
+        int number = 0;
+        for (int at = creator / Long.SIZE, digit = 0; at < rows.length; at += wordsPerRow, digit++) {
+            number |= (int) (rows[at] >>> creator & 1) << digit;
+        }
+        return number;
     }
 
-    /** Rows are added only for digits that are not 0, so a liar's high indexes stop costing after two rounds. */
-    private void replace(int at, long mask, long word) {
-        if (at >= bits.length) {
-            if ((word & mask) == 0) {
-                return;
-            }
-            bits = Arrays.copyOf(bits, (at / wordsPerRow + 1) * wordsPerRow);
+    private long[] withColumn(long[] rows, int creator, int number) {
+        long[] changed = rows;
+        for (int at = creator / Long.SIZE, rest = number; at < rows.length || rest != 0; at += wordsPerRow, rest >>= 1) {
+            changed = with(changed, at, 1L << creator, (long) (rest & 1) << creator);
         }
-        bits[at] = (bits[at] & ~mask) | (word & mask);
+        return changed;
+    }
+
+    private long[] withRowsOf(long[] source, long[] rows, int firstAt, long mask) {
+        long[] changed = rows;
+        for (int at = firstAt; at < Math.max(rows.length, source.length); at += wordsPerRow) {
+            changed = with(changed, at, mask, wordAt(source, at));
+        }
+        return changed;
+    }
+
+    /** Rows are added only for digits that are not 0, so a liar's high numbers stop costing after two rounds. */
+    private long[] with(long[] rows, int at, long mask, long word) {
+        if (at < rows.length) {
+            rows[at] = (rows[at] & ~mask) | (word & mask);
+            return rows;
+        }
+        return (word & mask) == 0
+                ? rows
+                : with(Arrays.copyOf(rows, (at / wordsPerRow + 1) * wordsPerRow), at, mask, word);
+    }
+
+    private static long wordAt(long[] rows, int at) {
+        return at < rows.length ? rows[at] : 0;
     }
 }

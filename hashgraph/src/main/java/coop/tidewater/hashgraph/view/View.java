@@ -3,11 +3,11 @@ package coop.tidewater.hashgraph.view;
 /**
  * What follows from an event and its ancestors alone, whoever holds it. Never changed, so nodes may share it.
  *
+ * @param forkNumber its name among the events of its slot
  * @param generation the length of the longest line of its ancestors within its own round
- * @param forkNumber for a witness, its name among its creator's witnesses of that round
  */
-public record View(Outlook outlook, Newest newest, int generation, int forkNumber) {
+public record View(long packedSlot, int forkNumber, int generation, Outlook outlook, Newest newest) {
     public long round() {
-        return outlook.slot().round();
+        return outlook.round();
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * <p>A witness is known by its creator and its {@linkplain ForkNumbers fork number}. The numbers are kept as one bitset
  * per binary digit, so every operation handles 64 creators at a time, and without forks there are no digits at all.
+ * A creator that has no witness here has no ones.
  * Only the code that creates a set may change it, before it shares it.
  */
 public final class Witnesses {
@@ -23,25 +24,35 @@ public final class Witnesses {
 
     /** The witnesses that are in at least {@code threshold} of the sets. The threshold must be more than half. */
     public static Witnesses commonTo(int threshold, List<Witnesses> sets, int rosterSize) {
-        var common = new Witnesses(rosterSize);
-        if (sets.size() < threshold) {
+        return commonTo(threshold, sets.toArray(Witnesses[]::new), 0, Math.ceilDiv(rosterSize, Long.SIZE));
+    }
+
+    /** The same for one {@linkplain #part part} of each. */
+    static Witnesses commonTo(int threshold, Witnesses[] sets, int firstWord, int words) {
+        var common = new Witnesses(words * Long.SIZE);
+        if (sets.length < threshold) {
             return common;
         }
         int digitCount = 0;
         for (Witnesses set : sets) {
             digitCount = Math.max(digitCount, set.digits.length);
         }
-        long[] column = new long[sets.size()];
-        for (int word = 0; word < common.creators.length; word++) {
+        long[] column = new long[sets.length];
+        for (int word = 0, at = firstWord; word < words; word++, at++) {
             // Only one fork per creator can reach the threshold, and if one does, so does each 1 in its number.
             for (int digit = 0; digit < digitCount; digit++) {
                 for (int i = 0; i < column.length; i++) {
-                    column[i] = sets.get(i).digit(digit, word);
+                    column[i] = sets[i].digit(digit, at);
                 }
                 common.setDigits(digit, word, bitsSetInAtLeast(threshold, column));
             }
             for (int i = 0; i < column.length; i++) {
-                column[i] = sets.get(i).creators[word] & ~sets.get(i).differences(common, word);
+                column[i] = sets[i].creators[at];
+            }
+            for (int digit = 0; digit < digitCount; digit++) {
+                for (int i = 0; i < column.length; i++) {
+                    column[i] &= ~(sets[i].digit(digit, at) ^ common.digit(digit, word));
+                }
             }
             common.creators[word] = bitsSetInAtLeast(threshold, column);
             for (long[] digit : common.digits) {
@@ -71,15 +82,26 @@ public final class Witnesses {
 
     /** Takes the other's choice for each creator for which this has none yet. */
     public void fillFrom(Witnesses other) {
-        for (int word = 0; word < creators.length; word++) {
-            long fresh = other.creators[word] & ~creators[word];
-            if (fresh != 0) {
-                creators[word] |= fresh;
-                for (int digit = 0; digit < other.digits.length; digit++) {
-                    setDigits(digit, word, other.digits[digit][word] & fresh);
-                }
+        fillFrom(other, 0, 0, creators.length);
+    }
+
+    /** The same from a part of the other to a part of this. */
+    void fillFrom(Witnesses other, int fromWord, int toWord, int words) {
+        for (int digit = 0; digit < other.digits.length; digit++) {
+            for (int word = 0; word < words; word++) {
+                setDigits(digit, toWord + word, other.digits[digit][fromWord + word] & ~creators[toWord + word]);
             }
         }
+        for (int word = 0; word < words; word++) {
+            creators[toWord + word] |= other.creators[fromWord + word];
+        }
+    }
+
+    /** A copy of so many words of 64 creators, as a set by itself. */
+    Witnesses part(int firstWord, int words) {
+        var part = new Witnesses(words * Long.SIZE);
+        part.fillFrom(this, firstWord, 0, words);
+        return part;
     }
 
     /** Adds a witness of a creator that has none here yet. */

@@ -288,11 +288,10 @@ public final class EventBuffer {
                 continue;
             }
             EventRef named = whole != null ? whole.parents().get(i) : likeliestForkIn(slot);
-            Event parent = named == null ? graph.first(slot) : graph.find(named);
-            if (parent != null) {
-                parents[i] = parent.ref();
-            } else if (!await(named == null ? EventRequest.any(slot) : EventRequest.exactly(named), child)
-                    || !missing.hasRoomFor(child.sender)) {
+            parents[i] = named == null ? graph.firstRef(slot) : graph.find(named) == null ? null : named;
+            if (parents[i] == null
+                    && (!await(named == null ? EventRequest.any(slot) : EventRequest.exactly(named), child)
+                            || !missing.hasRoomFor(child.sender))) {
                 return null;
             }
         }

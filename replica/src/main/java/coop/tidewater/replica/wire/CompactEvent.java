@@ -139,11 +139,10 @@ public final class CompactEvent implements Message {
     public Optional<Event> completedFrom(Hashgraph graph) {
         var parents = new EventRef[parentSlots.length];
         for (int i = 0; i < parents.length; i++) {
-            Event parent = graph.first(parentSlots[i]);
-            if (parent == null) {
+            parents[i] = graph.firstRef(parentSlots[i]);
+            if (parents[i] == null) {
                 return Optional.empty();
             }
-            parents[i] = parent.ref();
         }
         return Optional.ofNullable(complete(parents));
     }

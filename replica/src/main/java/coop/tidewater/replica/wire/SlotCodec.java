@@ -55,7 +55,7 @@ final class SlotCodec {
                 slots[count++] = Slot.pack(creator, round, index);
             }
         }
-        return Arrays.copyOf(slots, count);
+        return count == slots.length ? slots : Arrays.copyOf(slots, count);
     }
 
     private static int shiftOf(int creator) {
