@@ -103,7 +103,9 @@ public final class Newest {
 
     private long[] withColumn(long[] rows, int creator, int number) {
         long[] changed = rows;
-        for (int at = creator / Long.SIZE, rest = number; at < rows.length || rest != 0; at += wordsPerRow, rest >>= 1) {
+        for (int at = creator / Long.SIZE, rest = number;
+                at < rows.length || rest != 0;
+                at += wordsPerRow, rest >>= 1) {
             changed = with(changed, at, 1L << creator, (long) (rest & 1) << creator);
         }
         return changed;

@@ -66,6 +66,10 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
 
     /** One hash over all the parents' hashes. */
     public static Hash fingerprintOf(List<EventRef> parents) {
+        return fingerprintOf(parents.toArray(EventRef[]::new));
+    }
+
+    public static Hash fingerprintOf(EventRef[] parents) {
         Encoder out = SCRATCH.get().clear();
         for (EventRef parent : parents) {
             parent.hash().encode(out);

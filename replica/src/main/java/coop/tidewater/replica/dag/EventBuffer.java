@@ -288,7 +288,7 @@ public final class EventBuffer {
                 continue;
             }
             EventRef named = whole != null ? whole.parents().get(i) : likeliestForkIn(slot);
-            parents[i] = named == null ? graph.firstRef(slot) : graph.find(named) == null ? null : named;
+            parents[i] = named == null ? graph.firstRef(slot) : graph.holds(named) ? named : null;
             if (parents[i] == null
                     && (!await(named == null ? EventRequest.any(slot) : EventRequest.exactly(named), child)
                             || !missing.hasRoomFor(child.sender))) {

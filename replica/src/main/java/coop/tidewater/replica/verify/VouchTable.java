@@ -1,62 +1,62 @@
 package coop.tidewater.replica.verify;
 
-import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Slot;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has vouched for each creator's latest events. It is searched 300,000 times a second, so it is flat arrays. An
- * event that is pushed out, or not found, is simply checked when it is applied.
+ * Who has vouched for one round's events, the first of each slot only. It is searched 300,000 times a second, so it is
+ * laid out as a vouch reads it: neighbouring creators side by side, and a row of bits for each voucher.
  */
 final class VouchTable {
-    private static final int PER_CREATOR = 64;
-
     /** An event with items, and what has been done about their signatures. */
     static final class Case {
-        final EventRef ref;
-        final BitSet vouchers = new BitSet();
-        int voucherCount;
+        final Event event;
+        int vouchers;
+        /** Those that come between its creator and this node on the ring, the creator included. */
+        int nearerVouchers;
+
         boolean isChecked;
         long orderedRound = Long.MAX_VALUE;
 
-        Case(EventRef ref) {
-            this.ref = ref;
+        Case(Event event) {
+            this.event = event;
         }
     }
 
-    private final long[] slots;
-    private final @Nullable Case[] cases;
-    private final int[] opened;
+    private final BitSet[] cellsByVoucher;
+    private @Nullable Case[] cases = {};
 
     VouchTable(int rosterSize) {
-        slots = new long[rosterSize * PER_CREATOR];
-        cases = new Case[slots.length];
-        opened = new int[rosterSize];
-        Arrays.fill(slots, -1);
+        cellsByVoucher = new BitSet[rosterSize];
+        Arrays.setAll(cellsByVoucher, _ -> new BitSet());
     }
 
     void open(Case fresh) {
-        int place = placeOf(fresh.ref.creator(), ++opened[fresh.ref.creator()]);
-        slots[place] = fresh.ref.packedSlot();
-        cases[place] = fresh;
+        int cell = cellOf(fresh.event.ref().packedSlot());
+        cases = cell < cases.length ? cases : Arrays.copyOf(cases, 2 * cell + 1);
+        cases[cell] = fresh;
     }
 
-    /** An honest creator's events are admitted in order, so the search ends at the first older slot. */
-    @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.
     @Nullable
-    Case find(EventRef event) {
-        for (int back = 0; back < PER_CREATOR; back++) {
-            int place = placeOf(event.creator(), opened[event.creator()] - back);
-            if (slots[place] <= event.packedSlot()) {
-                Case found = cases[place];
-                return found != null && (found.ref == event || found.ref.equals(event)) ? found : null;
-            }
-        }
-        return null;
+    Case find(long packedSlot) {
+        return cellOf(packedSlot) < cases.length ? cases[cellOf(packedSlot)] : null;
     }
 
-    private static int placeOf(int creator, int number) {
-        return creator * PER_CREATOR + (number & (PER_CREATOR - 1));
+    /** Returns the slot's case, unless it has none or has had this voucher before. */
+    @Nullable
+    Case enter(long packedSlot, int voucher) {
+        Case found = find(packedSlot);
+        if (found == null || cellsByVoucher[voucher].get(cellOf(packedSlot))) {
+            return null;
+        }
+        cellsByVoucher[voucher].set(cellOf(packedSlot));
+        return found;
+    }
+
+    private int cellOf(long packedSlot) {
+        return Slot.indexOf(packedSlot) * cellsByVoucher.length + Slot.creatorOf(packedSlot);
     }
 }

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ public final class Vouching {
     private final Certifier certifier;
     private final boolean isShared;
     private final int self;
-    private final VouchTable cases;
+    private final TreeMap<Long, VouchTable> tablesByRound = new TreeMap<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
     private final List<TokenBucket> vouchedSlots;
@@ -89,8 +90,6 @@ public final class Vouching {
         this.certifier = certifier;
         this.isShared = pace.sharesChecking();
         this.self = roster.creatorOf(peers.self());
-        this.cases = new VouchTable(roster.size());
-
         this.vouchedSlots =
                 Stream.generate(TokenBucket::new).limit(roster.size()).toList();
         this.vouchedSlotsPerSecond = PACE_SLACK * roster.size() * 1000.0 / pace.eventMillis();
@@ -110,45 +109,60 @@ public final class Vouching {
             effects.trust(event, roster);
             return;
         }
-        var opened = new Case(event.ref());
-        cases.open(opened);
+        var opened = new Case(event);
         // An event of a certified round was nearly always applied with it, as after a restart.
         if (!relieved.get(event.creator()) && event.round() > certifier.certifiedRound()) {
-            check(opened, event);
+            check(opened);
         }
-        // An honest creator checks what it carries, so its signature is its vouch.
-        note(opened, event, event.creator());
+        // Nobody can vouch for a later fork, which is checked when it is applied, if not before.
+        if (event.ref().equals(graph.firstRef(event.ref().packedSlot()))) {
+            tablesByRound.headMap(graph.floor()).clear();
+            VouchTable table = tablesByRound.computeIfAbsent(event.round(), _ -> new VouchTable(roster.size()));
+            table.open(opened);
+            // An honest creator checks what it carries, so its signature is its vouch.
+            note(table, event.ref().packedSlot(), event.creator());
+        }
+    }
+
+    private @Nullable Case caseOf(EventRef event) {
+        VouchTable table = tablesByRound.get(event.round());
+        Case found = table == null ? null : table.find(event.packedSlot());
+        return found != null && found.event.ref().equals(event) ? found : null;
     }
 
     /**
      * The nearest creators on the ring go first. Busy nodes then each cover as much of it as they can, and since their
      * stretches differ, every event gets its vouchers as long as they cover a third on average.
      */
-    private void check(Case open, Event event) {
+    private void check(Case open) {
         open.isChecked = true;
-        counters.add(Mark.ITEMS_CHECKED, event.payload().count());
-        effects.check(event, roster, Math.floorMod(self - event.creator(), roster.size()));
+        counters.add(Mark.ITEMS_CHECKED, open.event.payload().count());
+        effects.check(open.event, roster, stepsOnRing(open.event.creator(), self));
+    }
+
+    private int stepsOnRing(int from, int to) {
+        return to >= from ? to - from : to - from + roster.size();
     }
 
     /** The deciding vouch also calls off this node's own check, if that is still waiting its turn. */
-    private void note(Case open, Event event, int voucher) {
-        if (open.vouchers.get(voucher)) {
+    private void note(VouchTable table, long slot, int voucher) {
+        Case open = table.enter(slot, voucher);
+        if (open == null) {
             return;
         }
-        open.vouchers.set(voucher);
-        if (++open.voucherCount == roster.tolerated() + 1 && open.orderedRound > certifier.appliedRound()) {
+        open.nearerVouchers +=
+                stepsOnRing(Slot.creatorOf(slot), voucher) < stepsOnRing(Slot.creatorOf(slot), self) ? 1 : 0;
+        if (++open.vouchers == roster.tolerated() + 1 && open.orderedRound > certifier.appliedRound()) {
             counters.add(
-                    Mark.ITEMS_TRUSTED, open.isChecked ? 0 : event.payload().count());
-            effects.trust(event, roster);
+                    Mark.ITEMS_TRUSTED,
+                    open.isChecked ? 0 : open.event.payload().count());
+            effects.trust(open.event, roster);
         }
     }
 
     /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
     public void foundGood(EventRef event) {
-        if (event.creator() < roster.size()
-                && cases.find(event) != null
-                && !tips.isForker(event.creator())
-                && foundGood.size() < Vouch.MAX_EVENTS) {
+        if (caseOf(event) != null && !tips.isForker(event.creator()) && foundGood.size() < Vouch.MAX_EVENTS) {
             foundGood.add(event);
         }
     }
@@ -174,7 +188,6 @@ public final class Vouching {
                                 vouchedSlotsPerSecond,
                                 vouchedSlotsPerSecond * STUCK_MILLIS / 1000)) {
             if (!count(voucher, vouch)) {
-
                 waiting.addLast(new Waiting(voucher, vouch, clock.nowMillis()));
             }
         }
@@ -182,7 +195,6 @@ public final class Vouching {
 
     /** Counts the vouches that came before their events. */
     public void countWaiting() {
-
         for (int left = waiting.size(); left > 0; left--) {
             Waiting next = waiting.removeFirst();
             if (!count(next.voucher(), next.vouch()) && clock.nowMillis() - next.arrivedMillis() <= SLOW_MILLIS) {
@@ -193,21 +205,20 @@ public final class Vouching {
 
     private boolean count(int voucher, Vouch vouch) {
         long[] slots = vouch.slots();
-        var events = new Event[slots.length];
         var refs = new EventRef[slots.length];
         for (int i = slots.length - 1; i >= 0; i--) {
-            Event event = Slot.creatorOf(slots[i]) < roster.size() ? graph.first(slots[i]) : null;
-            if (event == null) {
+            refs[i] = graph.firstRef(slots[i]);
+            if (refs[i] == null) {
                 return false;
             }
-            events[i] = event;
-            refs[i] = event.ref();
         }
-        if (vouch.isFor(Arrays.asList(refs))) {
-            for (Event event : events) {
-                Case vouched = cases.find(event.ref());
-                if (vouched != null) {
-                    note(vouched, event, voucher);
+        if (vouch.isFor(refs)) {
+            VouchTable table = null;
+            for (int i = 0; i < slots.length; i++) {
+                long round = Slot.roundOf(slots[i]);
+                table = i > 0 && round == Slot.roundOf(slots[i - 1]) ? table : tablesByRound.get(round);
+                if (table != null) {
+                    note(table, slots[i], voucher);
                 }
             }
         }
@@ -218,25 +229,20 @@ public final class Vouching {
     public void ordered(OrderedRound round) {
         countWaiting();
         for (Event event : round.events()) {
-            Case open = cases.find(event.ref());
+            Case open = caseOf(event.ref());
             if (open == null) {
                 continue;
             }
             open.orderedRound = round.round();
-            if (open.voucherCount <= roster.tolerated() && !open.isChecked) {
+            if (open.vouchers <= roster.tolerated() && !open.isChecked) {
                 counters.add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
-                check(open, event);
+                check(open);
             }
-            reviewDuty(event.creator(), open.vouchers);
+            reviewDuty(event.creator(), open.nearerVouchers < Vouch.vouchersWanted(roster));
         }
     }
 
-    private void reviewDuty(int creator, BitSet vouchers) {
-        int before = creator < self
-                ? vouchers.get(creator, self).cardinality()
-                : vouchers.cardinality()
-                        - vouchers.get(Math.max(0, self), creator).cardinality();
-        boolean isShort = before < Vouch.vouchersWanted(roster);
+    private void reviewDuty(int creator, boolean isShort) {
         shortfalls[creator] = Math.clamp(shortfalls[creator] + (isShort ? SHORTFALL_WEIGHT : -1), 0, MAX_SHORTFALLS);
         if (!isShared || creator == self || (isShort && shortfalls[creator] > SHORTFALL_WEIGHT * 2)) {
             relieved.clear(creator);

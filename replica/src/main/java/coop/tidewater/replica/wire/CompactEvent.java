@@ -129,9 +129,8 @@ public final class CompactEvent implements Message {
         if (event != null) {
             return isSame(event.parents(), parents) ? event : null;
         }
-        List<EventRef> list = List.of(parents);
-        return Event.fingerprintOf(list).equals(fingerprint)
-                ? new Event(ref, signed.header(), signed.signature(), list, payload)
+        return Event.fingerprintOf(parents).equals(fingerprint)
+                ? new Event(ref, signed.header(), signed.signature(), List.of(parents), payload)
                 : null;
     }
 

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -38,8 +39,10 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
         return roster.tolerated() + 1 + roster.size() / SEATS_PER_SPARE;
     }
 
-    public boolean isFor(List<EventRef> events) {
-        return known.isEmpty() ? Event.fingerprintOf(events).equals(fingerprint) : known.equals(events);
+    public boolean isFor(EventRef[] events) {
+        return known.isEmpty()
+                ? Event.fingerprintOf(events).equals(fingerprint)
+                : Arrays.equals(known.toArray(), events);
     }
 
     @Override
