@@ -63,7 +63,7 @@ record QuotaReport(Session session) {
                     .mapToObj(id -> session.client().readNewest(new Query.OfCoop(id)))
                     .toList();
             for (int i = 0; i < READS_AT_ONCE; i++) {
-                Optional<Coop> coop = readings.get(i).join().value();
+                Optional<Coop> coop = session.dating(readings.get(i).join()).value();
                 if (coop.isEmpty()) {
                     return coops;
                 }

@@ -7,12 +7,15 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A client for the length of one command. The wallet remembers its position, so reads never go backward between commands. */
 public final class Session implements AutoCloseable {
@@ -24,6 +27,7 @@ public final class Session implements AutoCloseable {
     private final LedgerClient client;
     private final boolean acceptsOld;
     private boolean hasWarned;
+    private @Nullable BlockHeader lastRead;
 
     public Session(Home home, Wallet.Network network, Patience patience, boolean acceptsOld) throws IOException {
         this.home = home;
@@ -39,30 +43,43 @@ public final class Session implements AutoCloseable {
     }
 
     public <T> Reading<T> read(Query<T> query) {
-        Reading<T> reading = client.readNewest(query).join();
-        checkAge();
+        Reading<T> reading = dating(client.readNewest(query).join());
+        checkAge(reading.block().timeMillis());
         return reading;
     }
 
-    /** When the newest answer was true, as in "position 7, 2027-01-05T13:00:00Z, 2 s ago". */
+    /** Makes this the answer that {@link #asOf} speaks of. */
+    public <T> Reading<T> dating(Reading<T> reading) {
+        lastRead = reading.block();
+        return reading;
+    }
+
+    /**
+     * When the last answer was true, as in "position 7, 2027-01-05T13:00:00Z, 2 s ago". The client may know of a newer block,
+     * from a node that answered too late.
+     */
     public String asOf() {
-        long millis = client.clock().newestBlockMillis();
-        return "position " + client.position() + ", " + Words.time(millis) + ", " + Words.age(age());
+        BlockHeader block = Objects.requireNonNull(lastRead, "nothing has been read");
+        return "position " + block.position() + ", " + dated(block.timeMillis());
     }
 
-    private Duration age() {
-        return Duration.ofMillis(System.currentTimeMillis() - client.clock().newestBlockMillis());
+    private static String dated(long millis) {
+        return Words.time(millis) + ", " + Words.age(ageOf(millis));
     }
 
-    private void checkAge() {
-        Duration age = age();
+    private static Duration ageOf(long millis) {
+        return Duration.ofMillis(System.currentTimeMillis() - millis);
+    }
+
+    private void checkAge(long millis) {
+        Duration age = ageOf(millis);
         if (age.abs().compareTo(LedgerClock.MAX_AGE) <= 0 || hasWarned) {
             return;
         }
         String doubt = age.isNegative()
-                ? "the newest answer is of " + asOf()
+                ? "the newest answer is of " + dated(millis)
                         + ". Either this device's clock is behind, or the network's is ahead."
-                : "no node proved a current answer; the newest is of " + asOf()
+                : "no node proved a current answer; the newest is of " + dated(millis)
                         + ". The nodes that were asked lag or lie, or the network stands still, or this device's clock is ahead.";
         if (age.isPositive() && !acceptsOld) {
             throw new CommandException(doubt + " To see that answer all the same, add --accept-old");
@@ -93,7 +110,7 @@ public final class Session implements AutoCloseable {
     /** Gives the first of them. */
     public long reserveNumbers(long account, Wallet.Key key, int count) throws IOException {
         long free = client.member(account, key.secret()).join().nextNumber();
-        checkAge();
+        checkAge(client.clock().newestBlockMillis());
         // Another command may have signed with the next number, and not have its receipt yet.
         return wallet.update(network, "next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;
     }
