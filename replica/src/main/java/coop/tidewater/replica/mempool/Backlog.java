@@ -76,7 +76,7 @@ final class Backlog {
 
     void settled(Outgoing outgoing) {
         IncomingAction action = outgoing.action;
-        window.add(outgoing.isCharged ? -action.cost() : 0);
+        window.settled(outgoing.isCharged ? action.cost() : 0);
         if (hold(action, -action.cost()) <= MODEST_BYTES) {
             coopsOfBulkSenders.remove(action.account());
         }
@@ -116,7 +116,7 @@ final class Backlog {
         boolean wasByAge = leadOfAge < 0;
         leadOfAge += wasByAge ? cost : -cost;
         lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
-        window.add(cost);
+        window.released(cost);
         outgoing.isCharged = true;
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -12,14 +13,20 @@ final class ReleaseWindow {
     private double window = Double.POSITIVE_INFINITY;
     private long underWay;
     private long steeredMillis;
+ private boolean isIdle;
 
     boolean isOpen() {
         return underWay < window;
     }
 
-    /** @param cost negative once it is settled */
-    void add(long cost) {
+    void released(long cost) {
         underWay += cost;
+    }
+
+    /** While the ledgers have time to spare the window grows by half with each turn of it, as it must when they warm up. */
+    void settled(long cost) {
+        underWay -= cost;
+        window += isIdle ? cost / 2.0 : 0;
     }
 
     /**
@@ -31,6 +38,7 @@ final class ReleaseWindow {
         double targetMillis = LATE_MILLIS / 2.0 * (1 + Math.sqrt((double) waitedMillis / STUCK_MILLIS));
         double error = Math.clamp((targetMillis - lagMillis) / LATE_MILLIS, -1, 1);
         steeredMillis = nowMillis;
+ isIdle = lagMillis == 0;
         if (window == Double.POSITIVE_INFINITY) {
             window = lagMillis > LATE_MILLIS ? Math.max(MODEST_BYTES, (double) underWay) : window;
         } else if (error > 0 && underWay < window / 2) {

@@ -50,16 +50,27 @@ class ReleaseWindowTest {
         assertThat(applied).isGreaterThan(40_000);
     }
 
+    @Test
+    void theWindowFollowsALedgerThatWarmsUp() {
+        run(10_000, 8, 1);
+        run(4_000, 8, APPLIED_PER_MILLI);
+        applied = 0;
+
+        run(2_000, 8, APPLIED_PER_MILLI);
+
+        assertThat(applied).isGreaterThan(19_000);
+    }
+
     private LongSummaryStatistics run(int millis, int offeredPerMilli, int appliedPerMilli) {
         var lags = new LongSummaryStatistics();
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
             for (waiting += offeredPerMilli; waiting > 0 && window.isOpen(); waiting--) {
-                window.add(COST);
+                window.released(COST);
                 orderedMillis.add(nowMillis + ORDERING_MILLIS);
             }
             for (int count = 0; count < appliedPerMilli && lagMillis() > 0; count++, applied++) {
                 orderedMillis.remove();
-                window.add(-COST);
+                window.settled(COST);
             }
             lags.accept(lagMillis());
             window.steer(nowMillis, lagMillis(), 0);
