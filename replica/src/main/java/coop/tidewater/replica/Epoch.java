@@ -258,9 +258,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     /** Returns when to call again. */
     long tick(BlockSync blockSync) {
         raiseFloor();
-        long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
-        pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
-        handOverOrdered();
         long round = Math.max(graph.highestRound(), certifier.certifiedRound());
         var view = new Mempool.View(
                 roster,
@@ -270,7 +267,12 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
                 round == certifier.certifiedRound() || blockSync.lagBlocks() > CURRENT_LAG_BLOCKS,
                 isCreating() && blockSync.isCurrent(),
                 this::isLively);
-        return Math.min(Math.min(next, mempool.tick(view)), buffer.tick(blockSync.isNear()));
+        // First, since the next event's payload is chosen by this view, and the last one may be of another epoch.
+        long forwardMillis = mempool.tick(view);
+        long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
+        pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
+        handOverOrdered();
+        return Math.min(Math.min(next, forwardMillis), buffer.tick(blockSync.isNear()));
     }
 
     private void raiseFloor() {

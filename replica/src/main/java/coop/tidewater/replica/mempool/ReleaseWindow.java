@@ -1,6 +1,5 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -13,7 +12,7 @@ final class ReleaseWindow {
     private double window = Double.POSITIVE_INFINITY;
     private long underWay;
     private long steeredMillis;
- private boolean isIdle;
+    private boolean isIdle;
 
     boolean isOpen() {
         return underWay < window;
@@ -38,7 +37,7 @@ final class ReleaseWindow {
         double targetMillis = LATE_MILLIS / 2.0 * (1 + Math.sqrt((double) waitedMillis / STUCK_MILLIS));
         double error = Math.clamp((targetMillis - lagMillis) / LATE_MILLIS, -1, 1);
         steeredMillis = nowMillis;
- isIdle = lagMillis == 0;
+        isIdle = lagMillis == 0;
         if (window == Double.POSITIVE_INFINITY) {
             window = lagMillis > LATE_MILLIS ? Math.max(MODEST_BYTES, (double) underWay) : window;
         } else if (error > 0 && underWay < window / 2) {
