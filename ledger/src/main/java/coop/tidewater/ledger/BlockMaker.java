@@ -23,6 +23,12 @@ import java.util.concurrent.ForkJoinTask;
 final class BlockMaker {
     record Link(Applied applied, byte[] body, Outcomes outcomes) {}
 
+    private record EncodedBody(byte[] bytes, Hash hash) {
+        EncodedBody(byte[] bytes) {
+            this(bytes, BlockBody.hashOf(bytes));
+        }
+    }
+
     private final Genesis genesis;
     private final State state;
     private final Deque<Link> uncertified = new ArrayDeque<>();
@@ -109,11 +115,13 @@ final class BlockMaker {
         var body = new BlockBody(convicting, entries, rules.close());
         Roster nextRoster = state.governance().roster();
 
-        // The two trees have nothing in common. If no other thread has taken this up by then, join does it here.
+        // These three have nothing in common. What no other thread has taken up by then, join does here.
         ForkJoinTask<Outcomes> hashing =
                 ForkJoinTask.adapt(() -> new Outcomes(body.leaves())).fork();
-        byte[] bodyBytes = body.bytes();
+        ForkJoinTask<EncodedBody> encoding =
+                ForkJoinTask.adapt(() -> new EncodedBody(body.bytes())).fork();
         Hash stateRoot = state.seal();
+        EncodedBody encoded = encoding.join();
         Outcomes outcomes = hashing.join();
         var header = new BlockHeader(
                 last.height() + 1,
@@ -124,12 +132,12 @@ final class BlockMaker {
                 timeMillis,
                 last.hash(genesis.hash()),
                 outcomes.root(),
-                BlockBody.hashOf(bodyBytes),
+                encoded.hash,
                 stateRoot,
                 eventsHash,
                 nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
         newest = new Applied(header, nextRoster);
-        uncertified.addLast(new Link(newest, bodyBytes, outcomes));
+        uncertified.addLast(new Link(newest, encoded.bytes, outcomes));
         return newest;
     }
 

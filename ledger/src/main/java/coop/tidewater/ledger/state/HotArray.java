@@ -12,6 +12,8 @@ import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +22,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the state's arrays, wholly in memory. The writer sees three layers: the records that the open block has
@@ -31,16 +32,30 @@ import java.util.stream.IntStream;
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int USUAL_RECORD_BYTES = 96;
     private static final int LONG_RECORD_BYTES = 256;
-    /** A block that changes more is encoded and hashed in slices, side by side, so that idle processors shorten the wait for its root. */
+    /** More records than this are decoded, or encoded and hashed, in slices, side by side, so that idle processors shorten the wait for a block. */
     private static final int SLICE_RECORDS = 2048;
+
+    /** A record that the open block has read, and perhaps set. */
+    private final class Touched {
+        final long number;
+        T record;
+        boolean isSet;
+
+        Touched(long number, T record) {
+            this.number = number;
+            this.record = record;
+        }
+    }
 
     private final Table table;
     private final Function<Decoder, T> decode;
     private final TrailingTree tree = new TrailingTree();
     private final RecordCells certified = new RecordCells();
     private final Deque<Run> uncertifiedNewestFirst = new ArrayDeque<>();
-    private Map<Long, T> touched = new HashMap<>();
-    private Map<Long, T> read = new HashMap<>();
+    private Map<Long, Touched> touched = new HashMap<>();
+    /** The rules come back to one record several times in a row. */
+    private @Nullable Touched lastTouched;
+
     private long count;
     /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
@@ -64,50 +79,65 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
      */
     @Override
     public Optional<T> get(long number) {
-        T changed = touched.get(number);
-        if (changed != null) {
-            return Optional.of(changed);
+        return number < count ? Optional.of(touch(number).record) : Optional.empty();
+    }
+
+    private Touched touch(long number) {
+        if (lastTouched == null || lastTouched.number != number) {
+            lastTouched = touched.computeIfAbsent(number, this::load);
         }
-        return number < count ? Optional.of(read.computeIfAbsent(number, this::untouched)) : Optional.empty();
+        return lastTouched;
     }
 
-    void prefetch(int count, IntToLongFunction numbers) {
-        certified.prefetch(count, numbers);
+    private Touched load(long number) {
+        byte[] bytes = Run.find(uncertifiedNewestFirst, number).orElseGet(() -> certified.get(number));
+        return new Touched(number, Decoder.whole(bytes, decode));
     }
 
-    private T untouched(long number) {
-        return Decoder.whole(Run.find(uncertifiedNewestFirst, number).orElseGet(() -> certified.get(number)), decode);
+    /** Only for speed. Numbers that have no record are passed over. */
+    void loadAhead(long[] numbers) {
+        Arrays.sort(numbers);
+        List<List<Touched>> slices = inSlices(numbers, slice -> {
+            prefetch(slice);
+            var loaded = new ArrayList<Touched>(slice.length);
+            for (int i = 0; i < slice.length && slice[i] < count; i++) {
+                if (i == 0 || slice[i] != slice[i - 1]) {
+                    loaded.add(load(slice[i]));
+                }
+            }
+            return loaded;
+        });
+        slices.forEach(slice -> slice.forEach(loaded -> touched.putIfAbsent(loaded.number, loaded)));
+    }
+
+    void prefetch(long[] numbers) {
+        certified.prefetch(numbers.length, i -> numbers[i]);
     }
 
     @Override
     public void set(long number, T record) {
-        touched.put(Objects.checkIndex(number, count), record);
-    }
-
-    /** One look-up instead of three, which is most of what a payment in a batch costs the rules. */
-    @Override
-    public void change(long number, UnaryOperator<T> change) {
-        touched.compute(
-                Objects.checkIndex(number, count),
-                (_, changed) -> change.apply(changed == null ? untouched(number) : changed));
+        Touched changed = touch(Objects.checkIndex(number, count));
+        changed.record = record;
+        changed.isSet = true;
     }
 
     @Override
     public long add(T record) {
-        touched.put(count, record);
-        return count++;
+        touched.put(count, new Touched(count, record));
+        set(count++, record);
+        return count - 1;
     }
 
     /** Closes the open block. */
     StateSummary.Extent seal() {
-        long[] numbers =
-                touched.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
-        List<Slice> slices = IntStream.range(0, Math.max(1, Math.ceilDiv(numbers.length, SLICE_RECORDS)))
-                .parallel()
-                .mapToObj(slice -> slice(numbers, slice * SLICE_RECORDS))
-                .toList();
+        long[] numbers = touched.values().stream()
+                .filter(one -> one.isSet)
+                .mapToLong(one -> one.number)
+                .sorted()
+                .toArray();
+        List<Slice> slices = inSlices(numbers, this::encode);
         touched = HashMap.newHashMap(touched.size());
-        read = HashMap.newHashMap(read.size());
+        lastTouched = null;
         uncertifiedNewestFirst.addFirst(
                 Run.joining(slices.stream().map(Slice::records).toList()));
         return new StateSummary.Extent(
@@ -115,13 +145,22 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
                 tree.apply(Nodes.joining(slices.stream().map(Slice::leaves).toList())));
     }
 
+    /** At least one, in order. */
+    private static <R> List<R> inSlices(long[] numbers, Function<long[], R> work) {
+        return IntStream.range(0, Math.max(1, Math.ceilDiv(numbers.length, SLICE_RECORDS)))
+                .parallel()
+                .mapToObj(slice -> Arrays.copyOfRange(
+                        numbers, slice * SLICE_RECORDS, Math.min(numbers.length, (slice + 1) * SLICE_RECORDS)))
+                .map(work)
+                .toList();
+    }
+
     private record Slice(Run records, Nodes leaves) {}
 
-    private Slice slice(long[] numbers, int from) {
-        int to = Math.min(numbers.length, from + SLICE_RECORDS);
-        var changes = new Run.Builder(table, to - from, USUAL_RECORD_BYTES);
-        for (int i = from; i < to; i++) {
-            changes.add(numbers[i], Objects.requireNonNull(touched.get(numbers[i]))::encode);
+    private Slice encode(long[] numbers) {
+        var changes = new Run.Builder(table, numbers.length, USUAL_RECORD_BYTES);
+        for (long number : numbers) {
+            changes.add(number, Objects.requireNonNull(touched.get(number)).record::encode);
         }
         Run records = changes.build();
         return new Slice(records, Nodes.hashing(records));

@@ -159,16 +159,22 @@ public final class State implements Records {
 
     /** Changes nothing, but makes these actions quicker to apply. */
     public void prefetch(List<Action> actions) {
-        accounts.prefetch(actions.size(), i -> actions.get(i).signer());
-        long[] recipients = actions.stream().mapMultiToLong(State::recipientsOf).toArray();
-        accounts.prefetch(recipients.length, i -> recipients[i]);
+        accounts.loadAhead(actions.stream().mapMultiToLong(State::partiesTo).toArray());
+        // A batch may name a thousand and pay none, so its recipients are only brought into the processor's cache.
+        accounts.prefetch(
+                actions.stream().mapMultiToLong(State::recipientsInBulk).toArray());
     }
 
-    private static void recipientsOf(Action action, LongConsumer recipients) {
-        switch (action.operation()) {
-            case Operation.Transfer transfer -> recipients.accept(transfer.recipient());
-            case Operation.PayBatch batch -> batch.rows().forEach(row -> recipients.accept(row.recipient()));
-            default -> {}
+    private static void partiesTo(Action action, LongConsumer parties) {
+        parties.accept(action.signer());
+        if (action.operation() instanceof Operation.Transfer transfer) {
+            parties.accept(transfer.recipient());
+        }
+    }
+
+    private static void recipientsInBulk(Action action, LongConsumer recipients) {
+        if (action.operation() instanceof Operation.PayBatch batch) {
+            batch.rows().forEach(row -> recipients.accept(row.recipient()));
         }
     }
 
