@@ -33,6 +33,9 @@ final class ApiMetrics {
         evictions = counter("commons_api_evictions_total", "Connections closed to make room, by what was short")
                 .labelNames("short_of")
                 .register(registry);
+        // Or the first eviction would not show as an increase.
+        evictions.initLabelValues("connections");
+        evictions.initLabelValues("memory");
         receiptWait = Histogram.builder()
                 .name("commons_api_receipt_wait_seconds")
                 .help("From an action's arrival to its receipt")

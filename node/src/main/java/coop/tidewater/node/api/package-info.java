@@ -5,9 +5,9 @@
  * The edge      ApiServer, Host, ApiBudget, Limits, ApiMetrics
  * Fair shares   Source, FairScheduler, ClientUplink, ConnectionLimiter, Holdings
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
- * Actions        ActionValidator, Desk
+ * Actions       ActionValidator, PendingActions
  * Reads         Reads, HeldReads, Pages
- * Onlookers     ExplorerApi,  StatementPage, Feed, GraphPicture, OpenBlock
+ * Onlookers     ExplorerApi, StatementPage, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */

@@ -138,6 +138,12 @@ final class Link extends ByteToMessageDecoder {
         }
     }
 
+    /** Netty's decoder asks for more whenever it has passed nothing on, which is always here. It would never stop reading. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+    }
+
     /** A key has only one link, but any number of connections that have yet to say hello. */
     private int maxFrameBytes() {
         if (peer < 0 && !isGuide) {

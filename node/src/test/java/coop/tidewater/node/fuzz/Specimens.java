@@ -227,7 +227,7 @@ final class Specimens {
         Operation batch = new PaymentRun("May", List.of(transfer)).batch(0);
         // The gaps between their numbers give the account a page of numbers.
         List<Action> payments = LongStream.rangeClosed(1, 10)
-                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, i == 1 ? batch : transfer))
+                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, i == 2 ? batch : transfer))
                 .toList();
         var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
         BlockHeader header = ledger.apply(0, 0, 2, List.of(event)).orElseThrow().header();

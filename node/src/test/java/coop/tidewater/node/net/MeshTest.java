@@ -271,6 +271,23 @@ class MeshTest {
         assertThat(zero.mesh.traffic().receivedMessages.sum()).isLessThan(10);
     }
 
+    /** However slowly they come, so that the reader could keep up if it went on. */
+    @Test
+    void nothingMoreIsReadFromAPeerUntilItsMessagesHaveBeenHandled() throws Exception {
+        link();
+        zero.isStuck = true;
+        for (int i = 0; i < 20; i++) {
+            one.send(0, LARGE);
+            Thread.sleep(50);
+        }
+        assertThat(zero.next()).isEqualTo(LARGE);
+        assertThat(zero.mesh.traffic().receivedMessages.sum()).isLessThan(3);
+
+        zero.isStuck = false;
+        zero.unhandled.forEach(Runnable::run);
+        await(() -> zero.mesh.traffic().receivedMessages.sum() == 20);
+    }
+
     private void link() throws InterruptedException {
         zero.start(both);
         one.start(both);
@@ -314,6 +331,7 @@ class MeshTest {
         final Address address = FreePorts.next();
         final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
         final List<PublicKey> keysOfLinks = new CopyOnWriteArrayList<>();
+        final List<Runnable> unhandled = new CopyOnWriteArrayList<>();
         final Seat seat;
         Mesh mesh;
         volatile boolean isStuck;
@@ -375,10 +393,12 @@ class MeshTest {
 
         @Override
         public void received(int peer, Message message, Runnable handled) {
-            heard.add(message);
-            if (!isStuck) {
+            if (isStuck) {
+                unhandled.add(handled);
+            } else {
                 handled.run();
             }
+            heard.add(message);
         }
     }
 }

@@ -17,7 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Items that this node carries once, in its next event, with no further duty: peers' batchs, and proofs of forks. */
+/** Items that this node carries once, in its next event, with no further duty: peers' batches, and proofs of forks. */
 public final class ForwardedActions {
     private final Peers peers;
     private final SendQueue sendQueue;

@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Cuts a long answer into slices, and joins them again. At the peak one block takes a tenth of a second to upload. Sent
- * whole, it would hold up its donor's next event for that long, and with it a network that has no node to spare.
+ * whole, it would hold up its sender's next event for that long, and with it a network that has no node to spare.
  */
 final class Slices {
 

@@ -20,7 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** All that one node says to another. Events travel as {@link CompactEvent}es. None of it is a vote. */
+/** All that one node says to another. Events travel as {@link CompactEvent}s. None of it is a vote. */
 public sealed interface Message
         permits CompactEvent,
                 Vouch,
