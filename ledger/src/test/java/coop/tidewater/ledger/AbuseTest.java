@@ -73,6 +73,21 @@ class AbuseTest {
                 .isLessThan(4096);
     }
 
+    @Test
+    void aBlockReadsAndRewritesOnlySoManyPagesOfPostsForErasures() {
+        List<Action> flood = LongStream.range(0, 3000)
+                .mapToObj(post -> action(MEMBER, new Operation.Erase(post % Town.OLD_POSTS)))
+                .toList();
+        Action ofAnotherCoop = town.action(Town.operator(0), new Operation.Erase(0));
+
+        Receipts block = ledger.certify(Town.certified(town.applyUnchecked(
+                ledger, Stream.concat(flood.stream(), Stream.of(ofAnotherCoop)).toList())));
+
+        assertThat(block.size()).isEqualTo(1024 + 1);
+        assertThat(block.find(ofAnotherCoop.id())).isPresent();
+        assertThat(order(1000, flood.reversed().iterator()::next)).isEqualTo(1000);
+    }
+
     /** Gives how many took a position. */
     private long order(int count, Supplier<Action> next) {
         return LongStream.range(0, count / 1000)

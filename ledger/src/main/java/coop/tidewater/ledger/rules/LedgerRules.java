@@ -22,6 +22,14 @@ import java.util.Optional;
  * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
  */
 public final class LedgerRules {
+    /** A payment takes two bytes of an event, and some hundreds of memory. This many take under a second to apply. */
+    private static final int MAX_PAYMENTS_PER_BLOCK = 1 << 18;
+
+    /** An erasure reads a page of posts from the disk, even if it fails, and the block holds the new page: 11 KB. */
+    private static final int MAX_ERASURES_PER_BLOCK = 1 << 11;
+
+    private final BlockRoom payments = new BlockRoom(MAX_PAYMENTS_PER_BLOCK);
+    private final BlockRoom erasures = new BlockRoom(MAX_ERASURES_PER_BLOCK);
     private final Records records;
     private final Records.Array<Account> accounts;
     private final long timeMillis;
@@ -59,20 +67,36 @@ public final class LedgerRules {
         var signer = new ActingAccount(action.signer(), account.orElseThrow().account());
         Charge charge = meter.chargeFor(action, signer.account());
         Optional<Quota> allowance = charge.allowance();
-        if (allowance.isEmpty()
-                || !payRuns.blockHasRoomFor(
-                        action.operation().payments(), signer.account().coop())) {
+        int coop = signer.account().coop();
+        if (allowance.isEmpty() || !hasRoomFor(action.operation(), coop)) {
             return Optional.empty();
         }
         meter.useNumber(signer, action.number(), charge.addsPage());
         Outcome outcome = perform(signer, action.operation());
         meter.draw(action, allowance.get(), outcome);
+        useRoom(action.operation(), outcome, coop);
         return Optional.of(outcome);
     }
 
     /** Ends the block. What the evidence and any suspension have changed takes one position, the last. */
     public Optional<Ruling> close() {
         return court.rule();
+    }
+
+    private boolean hasRoomFor(Operation operation, int coop) {
+        return switch (operation) {
+            case Operation.PayBatch batch -> payments.fits(batch.payments(), coop);
+            case Operation.Erase _ -> erasures.fits(1, coop);
+            default -> true;
+        };
+    }
+
+    private void useRoom(Operation operation, Outcome outcome, int coop) {
+        switch (operation) {
+            case Operation.PayBatch batch when outcome.succeeded() -> payments.use(batch.payments(), coop);
+            case Operation.Erase _ -> erasures.use(1, coop);
+            default -> {}
+        }
     }
 
     private Outcome perform(ActingAccount signer, Operation operation) {

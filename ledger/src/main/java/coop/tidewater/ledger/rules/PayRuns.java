@@ -4,37 +4,22 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Pay runs, for one block. A batch pays all of its rows or none, and one that pays none stays payable. The first that pays binds the run's
+ * Pay runs. A batch pays all of its rows or none, and one that pays none stays payable. The first that pays binds the run's
  * name; from then on the payer can pay only those rows under it, and each once, whoever signs and whatever they have lost.
  */
 final class PayRuns {
-    /**
-     * A payment takes two bytes of an event, but some hundreds of a node's memory, and a lying node gets round every queue.
-     * This many take under a second to apply.
-     */
-    private static final int MAX_PAYMENTS_PER_BLOCK = 1 << 18;
-
     private final Records.Array<Account> accounts;
     private final Records.Array<RunRecord> runs;
     private final Meter meter;
-    private final Map<Integer, Integer> paymentsByCoop = new HashMap<>();
-    private int paymentsLeft = MAX_PAYMENTS_PER_BLOCK;
 
     PayRuns(Records records, Meter meter) {
         this.accounts = records.accounts();
         this.runs = records.runs();
         this.meter = meter;
-    }
-
-    /** A co-op may have only as much of a block as it leaves to the others, so that no few can fill it. */
-    boolean blockHasRoomFor(int payments, int coop) {
-        return payments == 0 || paymentsByCoop.getOrDefault(coop, 0) + payments <= paymentsLeft - payments;
     }
 
     Verdict pay(ActingAccount payer, Operation.PayBatch batch) {
@@ -56,8 +41,6 @@ final class PayRuns {
         meter.hold(payer.number(), Prices.of(paid) - known.map(Prices::of).orElse(0L));
         credit(payer.number(), -batch.credits().orElseThrow());
         batch.rows().forEach(row -> credit(row.recipient(), row.amount()));
-        paymentsByCoop.merge(payer.account().coop(), batch.payments(), Integer::sum);
-        paymentsLeft -= batch.payments();
         return Verdict.DONE;
     }
 

@@ -18,15 +18,22 @@ public record Item(byte[] bytes) implements Comparable<Item> {
         out.bytes(bytes);
     }
 
-    /** The start of the signature that every item ends in: as good as a hash for telling items apart, and free. */
+    /**
+     * Taken from the signature that every item ends in: nearly as good as a hash for telling items apart, and free. It needs the
+     * second half, which depends on the message, since a signer can use the same first half every time.
+     */
     public long tag() {
         return tagOf(bytes, 0, bytes.length);
     }
 
     static long tagOf(byte[] bytes, int offset, int length) {
-        return length < Signature.BYTES
-                ? 0
-                : new Decoder(bytes, offset + length - Signature.BYTES, Long.BYTES).fixed64();
+        if (length < Signature.BYTES) {
+            return 0;
+        }
+        var signature = new Decoder(bytes, offset + length - Signature.BYTES, Signature.BYTES);
+        long first = signature.fixed64();
+        signature.skip(Signature.BYTES / 2 - Long.BYTES);
+        return first ^ signature.fixed64();
     }
 
     public int encodedBytes() {

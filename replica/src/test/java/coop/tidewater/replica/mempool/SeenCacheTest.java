@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -39,6 +40,17 @@ class SeenCacheTest {
         sightings.note(Payload.of(items(800)));
 
         assertThat(first).allMatch(sightings::contain);
+    }
+
+    /** An action that passes for seen leaves the backlog free of charge, and is then sent again ahead of everybody. */
+    @Test
+    void aSignerThatReusesItsNonceDoesNotPassForSeen() {
+        List<Item> actions = items(100);
+        actions.forEach(action -> Arrays.fill(action.bytes(), 0, Signature.BYTES / 2, (byte) 7));
+
+        sightings.note(Payload.of(actions.subList(0, 1)));
+
+        assertThat(actions.subList(1, actions.size())).noneMatch(sightings::contain);
     }
 
     private void seePeak(int seconds) {
