@@ -43,3 +43,30 @@ client that does not read, and what it then holds is a record for each *request*
 
 **What the waits do not show.** `connections` hurts only newcomers, and the shared client connected before it began. Run it with `devices` to see the harm.
 `posts` and `bloat` fill the disk and the heap more slowly than a phase lasts, so look at `achieved` and `node_disk_mb`.
+
+## With the fair door and the quotas
+
+At "Encode and hash a long block on several threads, and charge simulated nodes for payments as measured" (`c973279`), at full size, three times on an otherwise idle machine of 32 AMD EPYC cores:
+
+    ./commons bench workloads/abuse.json --nodes 4 --node-cores 4 --wan --state-gb 0.2
+
+Every run kept P1 to P7, gave nothing up, and had nothing refused for quota. The wiped node served after 19.6, 18.5 and 18.4 s.
+
+| Phase | p99 ms | Reads' p99 ms | What it achieved in the first run, over four nodes |
+|---|---|---|---|
+| none | 510, 475, 446 | 35, 26, 17 | |
+| `unread` | 434, 420, 408 | 58, 53, 45 | 1,399 MB sent |
+| `bad_signatures` | 397, 504, 520 | 20, 18, 20 | 2.6 million forgeries sent |
+| `downloads` | 385, 408, 457 | 13, 13, 12 | 1,471 MB drawn |
+| `connections` | 422, 424, 397 | 28, 25, 25 | 78,984 held at once, counting those that the kernel had accepted for the node |
+| `posts` | 1,253, 1,368, 1,245 | 432, 557, 358 | 509 of 18,168 ordered. Its first second is the slowest |
+| `actions` | 635, 483, 586 | 13, 12, 11 | 28,051 of 2.6 million ordered |
+| `bloat` | 532, 492, 532 | 11, 11, 10 | 5,845 of 1.4 million ordered |
+| the wipe | 2,540, 2,540, 2,556 | 2,007 each time | the fixed client waits 2 s for the node that is away |
+
+**Runs that went worse,** all on a machine shared with other work (load 25 to 100 on 32 cores), one each:
+
+- The same workload without `--node-cores`, where a node got about one core, collapsed into retries in its first phase, before any abuser, and did not recover: 443,122 of 2.3 million given up, with every promise kept.
+- At 6,000 actions a second and 15 s for each abuser, `actions` gave p99 2,179 ms, all from its first three seconds.
+- With every member on a device, 100 actions a second, and 20 s of abuse against the busiest node alone, p99 was 684 ms under `connections`, 631 under `bad_signatures`, and
+  **2,146 under `unread`**. So a newcomer, who has earned no rank at the door, fares worse than `abuse.json`'s long-lived connections show. Over TLS `connections` held only 6,882.
