@@ -1,7 +1,7 @@
 # 147. Three hundred nodes hold the peak, and what still does not hold
 
 After [145](145-each-action-once.md), [146](146-slack-instead-of-a-cliff.md), [170](170-a-third-comes-back-at-once.md) and
-[180](180-a-fixed-heap-touched-in-advance.md). [BENCHMARKS.md](../docs/BENCHMARKS.md#300-nodes) has the figures. These are the bottlenecks in
+[180](180-a-fixed-heap-touched-in-advance.md). [362](362-the-benchmarks-up-to-b8db2d5.md#300-nodes) has the figures. These are the bottlenecks in
 the order met, first in `crashes.json` on 31 machines.
 
 1. **Rejoining took 50 rounds.** With ten dead, the rest held 41,000 a second. The ten were restarted at second 60 and heard gossip from 80,
