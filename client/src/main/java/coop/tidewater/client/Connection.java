@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.api.ReplyDeltas;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -66,7 +67,8 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private boolean open;
     private long nextTag;
     private @Nullable Problem lost;
-    private @Nullable Anchor anchor;
+    private final ReplyDeltas deltas = new ReplyDeltas();
+ private @Nullable Anchor anchor;
     private boolean anchorHolds;
 
     Connection(
@@ -86,7 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     }
 
     private ChannelFuture dial(Endpoint endpoint, EventLoop loop, boolean wantsAcknowledgements) {
-        String query = "?rosters=" + verifier.rosterCount() + (wantsAcknowledgements ? "&acks=1" : "");
+        String query = "?rosters=" + verifier.rosterCount() + "&deltas=1" + (wantsAcknowledgements ? "&acks=1" : "");
         var webSocket = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("ws://" + endpoint.authority() + "/v1/stream" + query)
                 .maxFramePayloadLength(MAX_ANSWER_BYTES)
@@ -183,7 +185,8 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                 anchorHolds = verified.isPresent();
             }
             case Frame.Taken taken -> acknowledge(taken.tag());
-            case Frame.Reply reply -> answer(reply.tag(), reply.response());
+            case Frame.Delta delta -> receive(deltas.expand(delta, anchor));
+ case Frame.Reply reply -> answer(reply.tag(), reply.response());
         }
     }
 

@@ -1,5 +1,11 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.protocol.api.ReplyDeltas;
+import coop.tidewater.protocol.proof.Query;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +109,36 @@ class HttpTest extends OverHttp {
             assertThat(((Frame.Reply) Frame.decode(in, anchor)).response()).isInstanceOf(Response.Receipted.class);
         }
         in.finish();
+    }
+
+    @Test
+    void deltasGiveTheSameRepliesInFarFewerBytes() throws Exception {
+        List<Action> actions = Stream.generate(() -> node.payment(0)).limit(200).toList();
+        node.order(actions);
+        var requests = new ArrayList<Request>();
+        actions.forEach(action -> requests.add(new Request.FetchReceipt(action.id())));
+        requests.addAll(Collections.nCopies(20, new Request.Read(new Query.OfGovernance(), 0)));
+        requests.add(new Request.Read(new Query.OfPost(0), 0));
+
+        byte[] whole = postBatch("rosters=1", requests);
+        byte[] shortened = postBatch("rosters=1&deltas=1", requests);
+
+        var deltas = new ReplyDeltas();
+        var expanded = new Encoder();
+        Anchor anchor = node.ledger.certified();
+        for (var in = new Decoder(shortened); in.remaining() > 0; ) {
+            Frame frame = Frame.decode(in, anchor);
+            (frame instanceof Frame.Delta delta ? deltas.expand(delta, anchor) : frame).encode(expanded);
+        }
+        assertThat(expanded.toBytes()).isEqualTo(whole);
+        assertThat(shortened.length).isLessThan(whole.length / 2);
+        assertThatThrownBy(() -> new ReplyDeltas().expand(new Frame.Delta(0, true, 0, 1, new byte[0]), anchor))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    private byte[] postBatch(String query, List<Request> requests) throws Exception {
+        var request = to("/v1/batch?" + query).POST(BodyPublishers.ofByteArray(RawClient.batch(requests)));
+        return http.send(request.build(), BodyHandlers.ofByteArray()).body();
     }
 
     @Test

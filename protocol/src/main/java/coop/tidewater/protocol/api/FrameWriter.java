@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.api;
 
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
@@ -14,6 +15,7 @@ public final class FrameWriter {
     private final LongFunction<EpochChange> endOfEpoch;
     private long rostersKnown;
     private long anchorHeight = -1;
+ private @Nullable ReplyDeltas deltas;
 
     /** @param rostersKnown how many epochs' rosters the client says that it holds, from the genesis on */
     public FrameWriter(Genesis genesis, LongFunction<EpochChange> endOfEpoch, long rostersKnown) {
@@ -22,13 +24,20 @@ public final class FrameWriter {
         this.rostersKnown = rostersKnown;
     }
 
-    public void write(long tag, Response response, Encoder out) {
+    /** For a client that has said that it reads {@link Frame.Delta}s. */
+ public FrameWriter withDeltas() {
+ deltas = new ReplyDeltas();
+ return this;
+}
+
+ public void write(long tag, Response response, Encoder out) {
         if (response instanceof Response.Proved proved) {
             name(proved.anchor(), out);
         } else if (response instanceof Response.Blocks(List<Block> blocks) && !blocks.isEmpty()) {
             sendRostersThrough(blocks.getLast().header().epoch(), out);
         }
-        new Frame.Reply(tag, response).encode(out);
+        var reply = new Frame.Reply(tag, response);
+ (deltas == null ? reply : deltas.shorten(reply)).encode(out);
     }
 
     private void name(Anchor anchor, Encoder out) {
