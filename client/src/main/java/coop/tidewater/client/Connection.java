@@ -1,9 +1,9 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.api.ReplyDeltas;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.ReplyDeltas;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Anchor;
@@ -68,7 +68,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private long nextTag;
     private @Nullable Problem lost;
     private final ReplyDeltas deltas = new ReplyDeltas();
- private @Nullable Anchor anchor;
+    private @Nullable Anchor anchor;
     private boolean anchorHolds;
 
     Connection(
@@ -186,7 +186,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
             }
             case Frame.Taken taken -> acknowledge(taken.tag());
             case Frame.Delta delta -> receive(deltas.expand(delta, anchor));
- case Frame.Reply reply -> answer(reply.tag(), reply.response());
+            case Frame.Reply reply -> answer(reply.tag(), reply.response());
         }
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
@@ -43,6 +44,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     private static final int REQUESTS_PER_TURN = 128;
 
+    private static final int MAX_BYTES_BEFORE_RECEIPTS = 512 << 10;
+    private static final Problem SHED =
+            new Problem(Problem.Code.OVERLOADED, "this connection asks for more than it can be sent");
+
     private static final System.Logger LOG = System.getLogger(Caller.class.getName());
 
     /** What all connections share. */
@@ -84,6 +89,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     /** In the decoders, which wait for the rest of a message. */
     private long partialBytes;
 
+    private long submittedMillis = Integer.MIN_VALUE;
     private long requestBytes;
     private long countedBytes;
     private boolean hasTurn;
@@ -213,7 +219,13 @@ final class Caller extends ChannelInboundHandlerAdapter {
             var ticket = new Ticket(this, next.tag(), next.request(), batch.arrivalNanos());
             count(ticket, 1);
             switch (ticket.request()) {
-                case Request.Submit _ -> actions.add(ticket);
+                case Request.Submit submit
+                when submit.isRepeat() && actions.size() > Source.Rank.HUB.window / 2 -> ticket.answer(SHED);
+                case Request.Submit _ -> {
+                    submittedMillis = Source.nowMillis();
+                    actions.add(ticket);
+                }
+                case Request.Read _ when isHoldingUpActions() -> ticket.answer(SHED);
                 case Request.Blocks _, Request.StateHashAt _ -> downloads.add(ticket);
                 case Request.Read read
                 when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace ->
@@ -224,6 +236,15 @@ final class Caller extends ChannelInboundHandlerAdapter {
         if (!batch.requests().hasNext() && batches.poll() != null) {
             requestBytes -= batch.bytes();
         }
+    }
+
+    /**
+     * A connection that is not read any more holds up its actions too. Their clients would then repeat themselves, reads and
+     * all, and it would never catch up. So on a connection that brings actions, reads and repeats give way first.
+     */
+    private boolean isHoldingUpActions() {
+        return (socket.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS || openReads > Source.Rank.HUB.window / 2)
+                && Source.nowMillis() - submittedMillis < Limits.MAX_READ_WAIT.toMillis();
     }
 
     private void count(Ticket ticket, int change) {

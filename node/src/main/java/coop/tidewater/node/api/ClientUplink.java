@@ -29,9 +29,11 @@ final class ClientUplink {
         link.schedule(
                 source,
                 () -> {
+                    long startNanos = System.nanoTime();
                     int bytes = send.getAsInt();
                     metrics.sent(bytes);
-                    return nanosFor(bytes);
+                    // The thread's time is not the link's, and on a busy machine it would be most of the charge.
+                    return nanosFor(bytes) - (System.nanoTime() - startNanos);
                 },
                 () -> {});
     }

@@ -148,7 +148,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     private FrameWriter frameWriter(Target target) {
         var frames = new FrameWriter(
                 ledger.genesis(), epoch -> ledger.epochChanges(epoch, 1).getFirst(), target.parameter("rosters", 0));
- return target.parameter("deltas", 0) == 1 ? frames.withDeltas() : frames;
+        return target.parameter("deltas", 0) == 1 ? frames.withDeltas() : frames;
     }
 
     private void finish(Channel channel, LastHttpContent last) {

@@ -19,9 +19,11 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +126,27 @@ class HostileClientsTest {
 
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         assertThat(bytes / seconds).isLessThan(ScriptedNode.UPLINK_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void readsThatTheUplinkCannotCarryDoNotHoldUpAProxysActions() throws Exception {
+        node.close();
+        node = new ScriptedNode(
+                8, Optional.empty(), new ApiBudget(ScriptedNode.MEMORY_BYTES, 8, 2_000_000, () -> 0, () -> false));
+        honest = transport.connect(node.api.address(), new Verifier(node.network));
+        node.order(List.of(node.sign(0, new Operation.Publish(ScriptedNode.SQUARE, new byte[16_000]))));
+        assertThatAMemberCanPay();
+
+        var reads = new ArrayList<CompletableFuture<?>>();
+        for (int payment = 0; payment < 20; payment++) {
+            var _ = honest.submit(node.payment(2));
+            IntStream.range(0, 500).forEach(_ -> reads.add(honest.read(new Query.OfPost(1), 0)));
+        }
+        node.orderSubmitted(20);
+
+        assertThat(reads)
+                .filteredOn(read -> read.handle((value, _) -> value == null).join())
+                .hasSizeGreaterThan(5_000);
     }
 
     @Test

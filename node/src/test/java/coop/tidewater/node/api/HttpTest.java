@@ -1,11 +1,5 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.wire.MalformedException;
-import coop.tidewater.protocol.api.ReplyDeltas;
-import coop.tidewater.protocol.proof.Query;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,22 +8,28 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.ReplyDeltas;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -132,7 +132,7 @@ class HttpTest extends OverHttp {
         }
         assertThat(expanded.toBytes()).isEqualTo(whole);
         assertThat(shortened.length).isLessThan(whole.length / 2);
-        assertThatThrownBy(() -> new ReplyDeltas().expand(new Frame.Delta(0, true, 0, 1, new byte[0]), anchor))
+        assertThatThrownBy(() -> new ReplyDeltas().expand(new Frame.Delta(0, 1, 0, 1, new byte[0]), anchor))
                 .isInstanceOf(MalformedException.class);
     }
 

@@ -24,7 +24,13 @@ public sealed interface Frame {
             case 3 -> new At(Anchor.decode(in));
             case 4 -> new Reply(in.varint(), Response.decode(in, anchor));
             case 5 -> new Taken(in.varint());
- case 6 -> new Delta(in.varint(), in.flag(), in.varint(ReplyDeltas.MAX_BYTES), in.varint(ReplyDeltas.MAX_BYTES), in.bytes(ReplyDeltas.MAX_BYTES));
+            case 6 ->
+                new Delta(
+                        in.varint(),
+                        in.varint(ReplyDeltas.LAST_KIND),
+                        in.varint(ReplyDeltas.MAX_BYTES),
+                        in.varint(ReplyDeltas.MAX_BYTES),
+                        in.bytes(ReplyDeltas.MAX_BYTES));
             default -> throw new MalformedException("there is no frame of kind " + kind);
         };
     }
@@ -60,10 +66,15 @@ public sealed interface Frame {
     }
 
     /** A reply whose response shares so many bytes, at either end, with the last of its kind: see {@link ReplyDeltas}. */
-    record Delta(long tag, boolean isReceipt, int sameStart, int sameEnd, byte[] middle) implements Frame {
+    record Delta(long tag, int kind, int sameStart, int sameEnd, byte[] middle) implements Frame {
         @Override
         public void encode(Encoder out) {
-            out.octet(6).varint(tag).flag(isReceipt).varint(sameStart).varint(sameEnd).bytes(middle);
+            out.octet(6)
+                    .varint(tag)
+                    .varint(kind)
+                    .varint(sameStart)
+                    .varint(sameEnd)
+                    .bytes(middle);
         }
     }
 

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.api;
 
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
@@ -8,6 +7,7 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Turns responses into one client's stream of {@link Frame}s, sending each roster and each block's header only once. */
 public final class FrameWriter {
@@ -15,7 +15,7 @@ public final class FrameWriter {
     private final LongFunction<EpochChange> endOfEpoch;
     private long rostersKnown;
     private long anchorHeight = -1;
- private @Nullable ReplyDeltas deltas;
+    private @Nullable ReplyDeltas deltas;
 
     /** @param rostersKnown how many epochs' rosters the client says that it holds, from the genesis on */
     public FrameWriter(Genesis genesis, LongFunction<EpochChange> endOfEpoch, long rostersKnown) {
@@ -25,19 +25,19 @@ public final class FrameWriter {
     }
 
     /** For a client that has said that it reads {@link Frame.Delta}s. */
- public FrameWriter withDeltas() {
- deltas = new ReplyDeltas();
- return this;
-}
+    public FrameWriter withDeltas() {
+        deltas = new ReplyDeltas();
+        return this;
+    }
 
- public void write(long tag, Response response, Encoder out) {
+    public void write(long tag, Response response, Encoder out) {
         if (response instanceof Response.Proved proved) {
             name(proved.anchor(), out);
         } else if (response instanceof Response.Blocks(List<Block> blocks) && !blocks.isEmpty()) {
             sendRostersThrough(blocks.getLast().header().epoch(), out);
         }
         var reply = new Frame.Reply(tag, response);
- (deltas == null ? reply : deltas.shorten(reply)).encode(out);
+        (deltas == null ? reply : deltas.shorten(reply)).encode(out);
     }
 
     private void name(Anchor anchor, Encoder out) {
