@@ -96,7 +96,7 @@ export const checks = {
   *'P4 a read shows its position'(history) {
     const model = new Model();
     const reads = history.all('read').toSorted((a, b) => b.position - a.position);
-    // A ruling takes a position too, and changes nothing that the model holds.
+    // Payments and rulings take positions too, but a read is always at the end of a block.
     function* compareBefore(index) {
       while (reads.at(-1)?.position < (history.order[index]?.position ?? history.position + 1)) {
         const read = reads.pop();

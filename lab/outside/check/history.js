@@ -1,4 +1,5 @@
 import { Reader, sha256 } from '../protocol/encoding.js';
+import { paymentsOf } from '../protocol/proofs.js';
 import * as shapes from '../protocol/shapes.js';
 
 /** A record, sorted out: its entries by kind, and the final order, which is the chain of hashes that leads to the last receipt. */
@@ -10,7 +11,7 @@ export class History {
     this.headers = new Map(this.all('header').map((header) => [header.hash, header]));
     this.sent = new Map(this.all('action').toReversed().map((action) => [action.id, action]));
     this.chain = this.#chain();
-    this.order = this.chain.flatMap((block) => block.actions.map((entry, index) => placed(entry, index, block)));
+    this.order = this.chain.flatMap(placedIn);
     this.placeOf = new Map(this.order.map((each) => [each.id, each]));
     this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
@@ -40,8 +41,13 @@ export class History {
   }
 }
 
-function placed([base64, verdict, created], index, block) {
-  const encoded = Buffer.from(base64, 'base64');
-  const position = block.position - block.actionCount + 1 + index;
-  return { id: sha256(encoded), position, verdict, created, block, encoded, action: Reader.whole(encoded, shapes.action) };
+function placedIn(block) {
+  let next = block.position - block.actionCount + 1;
+  return block.actions.map(([base64, verdict, created], index) => {
+    const encoded = Buffer.from(base64, 'base64');
+    const action = Reader.whole(encoded, shapes.action);
+    const position = next;
+    next += 1 + paymentsOf(action, verdict).length;
+    return { id: sha256(encoded), position, index, verdict, created, block, encoded, action };
+  });
 }

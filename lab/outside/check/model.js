@@ -9,6 +9,7 @@ const VERDICTS = [
   'done', 'no such account', 'no such space', 'no such post', 'insufficient funds', 'not a steward', 'not invited', 'already in space',
   'not in space', 'not an admin', 'not a moderator', 'last admin', 'too many spaces', 'too many invitations', 'not the author', 'already erased',
 ];
+Object.assign(VERDICTS, { 32: 'run differs', 33: 'already paid' });
 
 const DONE = 0;
 
@@ -18,6 +19,7 @@ export class Model {
   posts = [];
   supply = 0;
   #proposals = [];
+  #runs = new Map();
 
   /** Operators' accounts come with the roster, not by an action, so their keys are not known here. */
   account(number) {
@@ -27,11 +29,12 @@ export class Model {
   /** Applies an action that the network says had this outcome. Returns what is wrong with that outcome, if anything. */
   apply({ signer, operation }, { verdict, created }, block) {
     const { objections, effect } = this[operation.kind]({ ...operation, signer, created: created - 1, block }, this.account(signer));
+    if (this.account(signer).isFrozen) return `${operation.kind} took a position, though its signer is frozen`;
     if (verdict === DONE) effect();
     // Which of several reasons is given is not specified, nor are the finer points of governance.
     const reasons = Object.keys(objections).filter((reason) => objections[reason]);
     if (verdict === DONE) return reasons.length > 0 && `${operation.kind} was done in spite of: ${reasons}`;
-    return verdict < VERDICTS.length && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict]}`;
+    return verdict in VERDICTS && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict]}`;
   }
 
   /** The fields that a read must show, or null if there is no such record. */
@@ -57,6 +60,22 @@ export class Model {
     };
   }
 
+  payBatch({ signer, name, rowCount, root, index, rows }, payer) {
+    const run = this.#runs.get(`${signer} ${name}`) ?? { rowCount, root, paid: new Set() };
+    return {
+      objections: {
+        'run differs': run.root !== root || run.rowCount !== rowCount,
+        'already paid': run.paid.has(index),
+        'insufficient funds': payer.balance < rows.reduce((sum, { amount }) => sum + amount, 0),
+      },
+      effect: () => {
+        this.#runs.set(`${signer} ${name}`, run);
+        run.paid.add(index);
+        for (const row of rows) this.transfer(row, payer).effect();
+      },
+    };
+  }
+
   enrol({ key, created }, signer) {
     return {
       objections: { 'not a steward': !signer.isSteward, 'the account exists': this.accounts[created]?.key },
@@ -66,6 +85,14 @@ export class Model {
 
   appointSteward({ key, created }) {
     return { objections: {}, effect: () => Object.assign(this.account(created), { key, isSteward: true }) };
+  }
+
+  dismissSteward({ account }) {
+    return { objections: { 'not a steward': !this.account(account).isSteward }, effect: () => (this.account(account).isSteward = false) };
+  }
+
+  setFrozen({ account, frozen }) {
+    return { objections: {}, effect: () => (this.account(account).isFrozen = frozen) };
   }
 
   rotateKey({ key }, signer) {
@@ -154,6 +181,7 @@ export class Model {
       },
       effect: () => {
         delete this.#proposals[proposal];
+        if (change?.kind === 'setFrozen') this.setFrozen(change).effect();
         if (change?.kind !== 'issue') return;
         this.account(change.recipient).balance += change.amount;
         this.supply += change.amount;

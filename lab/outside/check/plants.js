@@ -4,6 +4,7 @@ import { checks } from './checks.js';
 import { History } from './history.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
+const [RUN_DIFFERS, ALREADY_PAID] = [32, 33];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -41,8 +42,8 @@ class Doctored {
   }
 
   #rewrite(placed, verdict, encoded = placed.encoded) {
-    const { block, position } = placed;
-    const actions = block.actions.with(position - (block.position - block.actionCount + 1), [encoded.toString('base64'), verdict, 0]);
+    const { block, index } = placed;
+    const actions = block.actions.with(index, [encoded.toString('base64'), verdict, 0]);
     this.change(this.any('block', ({ hash }) => hash === block.hash), { actions });
   }
 
@@ -89,6 +90,8 @@ const plants = {
       const signer = { account: record.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
       record.rewritePayment(signAction(record.any('network').id, signer, operations.transfer(0, 2 ** 40)));
     },
+    'a batch is paid twice': (record) => record.overrule('payBatch', ALREADY_PAID),
+    "a run's name is bound twice": (record) => record.overrule('payBatch', RUN_DIFFERS),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },

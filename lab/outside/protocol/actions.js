@@ -1,6 +1,7 @@
 // docs/PROTOCOL.md, section 3.
 import { createPrivateKey, createPublicKey, randomBytes, sign, verify } from 'node:crypto';
 import { bytes, fromHex, join, octet, sha256, text, varint } from './encoding.js';
+import { BATCH_ROWS, leaf, rootOf } from './proofs.js';
 
 const PRIVATE_KEY_PREFIX = fromHex('302e020100300506032b657004220420');
 const PUBLIC_KEY_PREFIX = fromHex('302a300506032b6570032100');
@@ -31,6 +32,16 @@ export const operations = {
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
   enact: (proposal, change) => join(octet(14), varint(proposal), change),
 };
+
+/** The operations that pay a run of at most two batches, so that each one's path is just the other. */
+export function batchesOf(name, rows) {
+  const parts = [rows.slice(0, BATCH_ROWS), rows.slice(BATCH_ROWS)].filter((part) => part.length > 0);
+  const batches = parts.map((part) => join(varint(part.length), ...part.flatMap(([recipient, amount]) => [varint(recipient), varint(amount)])));
+  const leaves = batches.map((batch) => leaf(batch));
+  const run = join(text(name), varint(rows.length), fromHex(rootOf(leaves)));
+  return batches.map((batch, index) =>
+    join(octet(17), run, varint(index), varint(leaves.length - 1), fromHex(leaves.toSpliced(index, 1).join('')), batch));
+}
 
 export const changes = {
   admit: (candidate) => join(octet(1), candidate),

@@ -1,8 +1,8 @@
 // What hangs from a header: docs/PROTOCOL.md, sections 2, 5 and 6. Each function throws if the proof fails.
-import { Reader, demand, fromHex, join, octet, sha256, text } from './encoding.js';
+import { Reader, demand, fromHex, join, octet, sha256, text, varint } from './encoding.js';
 import * as shapes from './shapes.js';
 
-const leaf = (value) => sha256(octet(0), value);
+export const leaf = (value) => sha256(octet(0), value);
 const node = (left, right) => sha256(octet(1), fromHex(left + right));
 
 function demandIncluded(value, index, size, path, root) {
@@ -16,7 +16,7 @@ function demandIncluded(value, index, size, path, root) {
   demand(used === path.length && hash === root, 'a path does not lead to its root');
 }
 
-function rootOf(hashes) {
+export function rootOf(hashes) {
   if (hashes.length <= 1) return hashes[0] ?? sha256();
   const split = 2 ** Math.ceil(Math.log2(hashes.length) - 1);
   return node(rootOf(hashes.slice(0, split)), rootOf(hashes.slice(split)));
@@ -52,9 +52,21 @@ export function hashOfBody(encoded) {
 
 const DONE = Buffer.of(0, 0);
 
+export const BATCH_ROWS = 256;
+
+/** What takes the positions after an action's own, encoded. */
+export function paymentsOf({ signer, operation: { kind, name, index, rows } }, verdict) {
+  if (kind !== 'payBatch' || verdict !== 0) return [];
+  return rows.map(({ recipient, amount }, place) =>
+    join(octet(3), varint(signer), text(name), varint(index * BATCH_ROWS + place), varint(recipient), varint(amount)));
+}
+
 export function openBody(encoded, header) {
   const { evidence, actions, ruling } = Reader.whole(encoded, shapes.body);
-  const leaves = actions.map(({ action, outcome }) => leaf(join(fromHex(sha256(action)), outcome.encoded)));
+  const leaves = actions.flatMap(({ action, outcome }) => [
+    leaf(join(fromHex(sha256(action)), outcome.encoded)),
+    ...paymentsOf(Reader.whole(action, shapes.action), outcome.verdict).map((payment) => leaf(join(fromHex(sha256(payment)), DONE))),
+  ]);
   if (ruling) leaves.push(leaf(join(fromHex(sha256(ruling.encoded)), DONE)));
   demand((ruling?.convicted.length ?? 0) === evidence.length, 'the ruling does not follow from the evidence');
   demand(leaves.length === header.actionCount && rootOf(leaves) === header.actionsRoot, 'the actions are not those of the header');

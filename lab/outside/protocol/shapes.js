@@ -30,6 +30,7 @@ const change = (r) =>
     2: () => ({ kind: 'remove', seatId: r.varint() }),
     3: () => ({ kind: 'replace', ...candidate(r) }),
     4: () => ({ kind: 'issue', recipient: r.varint(), amount: r.varint() }),
+    5: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     6: () => ({ kind: 'setBudget', coop: r.varint(), budget: budget(r) }),
   });
 
@@ -49,6 +50,12 @@ const operation = (r) =>
     12: () => ({ kind: 'propose', change: change(r) }),
     13: () => ({ kind: 'approve', proposal: r.varint(), change: change(r) }),
     14: () => ({ kind: 'enact', proposal: r.varint(), change: change(r) }),
+    15: () => ({ kind: 'dismissSteward', account: r.varint() }),
+    16: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
+    17: () => ({
+      kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
+      rows: r.list(() => ({ recipient: r.varint(), amount: r.varint() })),
+    }),
   });
 
 export const action = (r) => ({

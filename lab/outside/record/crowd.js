@@ -1,5 +1,5 @@
 // The members, and all that they get up to.
-import { changes, keyPair, operations } from '../protocol/actions.js';
+import { batchesOf, changes, keyPair, operations } from '../protocol/actions.js';
 import { fromHex, join, sha256 } from '../protocol/encoding.js';
 import { now } from './log.js';
 
@@ -39,7 +39,7 @@ export class Crowd {
     this.spaces = await Promise.all(Array.from({ length: SPACES }, create));
     this.moves = Object.entries({
       pay: 50, payThroughSeveralNodes: 5, payWithoutRetrying: 5, payInHaste: 4, spendOneNumberTwice: 4, spendOnePurseTwice: 3,
-      replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1,
+      replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1, payRunTwice: 2,
     }).flatMap(([move, weight]) => Array(weight).fill(move));
   }
 
@@ -89,6 +89,16 @@ export class Crowd {
   spendOnePurseTwice() {
     const member = this.#anyone();
     for (let rival = 0; rival < 2; rival++) this.#deliver(member, operations.transfer(this.#anyone().account, 0.7 * CREDITS_EACH));
+  }
+
+  /** Each batch races a copy under another number. A member has only two names, so most come again later, some with other rows. */
+  payRunTwice() {
+    const member = this.#anyone();
+    const first = this.#random.below(2);
+    const rows = Array.from({ length: member.account % 5 === 0 ? 300 : 3 }, (_, row) => [this.members[(first + row) % MEMBERS].account, 1]);
+    for (const batch of batchesOf(this.#random.pick(['May', 'June']), rows)) {
+      for (let rival = 0; rival < 2; rival++) this.#deliver(member, batch);
+    }
   }
 
   replay() {
