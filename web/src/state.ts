@@ -136,5 +136,6 @@ export const Governance = record({
   ),
   convictions: list(record({ seatId: varint, nodeKey: Key, height: varint, time: varint })),
   lastSuspensionTime: varint,
+  paymentsBusyUntilMicros: varint,
 });
 export type Governance = Decoded<typeof Governance>;

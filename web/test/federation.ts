@@ -84,7 +84,13 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     account: 3n + id,
     publicAddress: id ? "" : "https://a.example",
   }));
-  const council = { proposalCount: 0n, proposals: [], convictions: [], lastSuspensionTime: 0n };
+  const council = {
+    proposalCount: 0n,
+    proposals: [],
+    convictions: [],
+    lastSuspensionTime: 0n,
+    paymentsBusyUntilMicros: 0n,
+  };
   return {
     accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
     spaces: [Space.encode({ name: "Garden", open: true, members: 3n, admins: 3n, posts: 2n, newestPost: 1n })],

@@ -127,6 +127,7 @@ export const records = {
     proposals: r.list(() => ({ number: r.varint(), proposer: r.varint(), time: r.varint(), change: change(r).kind, approvers: r.list(number) })),
     convictions: r.list(() => ({ seatId: r.varint(), nodeKey: r.hex(), height: r.varint(), time: r.varint() })),
     lastSuspensionTime: r.varint(),
+    paymentsBusyUntilMicros: r.varint(),
   }),
 };
 

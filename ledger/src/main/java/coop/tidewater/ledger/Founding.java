@@ -137,7 +137,7 @@ public final class Founding implements AutoCloseable {
             operators.add(
                     new Governance.Operator(seat.id(), addAccount(Account.member(seat.operatorKey(), seat.id(), 0))));
         }
-        var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0);
+        var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0, 0);
         List<Coop> founded = coops();
         var summary = new StateSummary(
                 write(Table.ACCOUNTS, accounts.size(), accounts::get),

@@ -167,7 +167,7 @@ class PayRunsTest {
     }
 
     @Test
-    void oneCoopGetsHalfOfABlocksPaymentsAndTheRestOfItsBatchesStayOpen() {
+    void oneCoopGetsHalfOfWhatThePaceAllowsAndItsOtherBatchesStayOpen() {
         var flood = new PaymentRun("flood", Collections.nCopies(140_000, new Operation.Transfer(PAYER, 1)));
         var actions = new ArrayList<Action>();
         for (int batch = 0; batch < 540; batch++) {
@@ -182,9 +182,13 @@ class PayRunsTest {
 
         Receipts block = ledger.certify(Town.certified(town.applyUnchecked(ledger, actions)));
 
-        assertThat(block.size()).isEqualTo(512 + (1 << 17) + 2);
+        assertThat(block.size()).isEqualTo(244 * (1 + RunId.BATCH_ROWS) + 2);
         assertThat(block.find(ofAnotherCoop.id())).isPresent();
         assertThat(ledger.standing(leftOver)).isEqualTo(Standing.OPEN);
+        assertThat(town.applyUnchecked(ledger, actions).header().actionCount())
+                .as("half of the other half, while no time passes")
+                .isEqualTo(122 * (1 + RunId.BATCH_ROWS));
+        town.pass(500);
         assertThat(town.applyUnchecked(ledger, List.of(leftOver)).header().actionCount())
                 .isEqualTo(1 + RunId.BATCH_ROWS);
     }

@@ -88,8 +88,12 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
         return Noise.around(syncMicros, random);
     }
 
-    double applying(long items, long payments) {
-        return BLOCK + (items + PAYMENT_SHARE * payments) * applyMicrosPerItem;
+    double applying(long items) {
+        return BLOCK + items * applyMicrosPerItem;
+    }
+
+    double paying(long payments) {
+        return PAYMENT_SHARE * payments * applyMicrosPerItem;
     }
 
     /** A manifest stands for comparing the disk with it, and for loading the state at the end. */

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
+import java.util.function.Consumer;
 
 /** Takes the time that the ledger's one writer takes. It works in the order asked, but certificates go first. */
 final class LedgerThread {
@@ -29,18 +30,32 @@ final class LedgerThread {
         writer.run(FIRST, Costs.certifying(shares), then);
     }
 
+    /** The rest of a round's work, which is known only once the ledger has said which of its batches it pays. */
+    interface Paying {
+        void pay(long payments, Runnable then);
+    }
+
     /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */
-    void apply(OrderedRound round, long payments, Runnable then) {
+    void apply(OrderedRound round, Consumer<Paying> then) {
         long rank = nextRank++;
         signatures.unbegunOf(round.events()).forEach(check -> writer.run(rank, check));
         long items = round.events().stream()
                 .mapToLong(event -> event.payload().count())
                 .sum();
-        writer.run(rank, costs.applying(items, payments), storing(items + payments, then));
+        Paying paying = (payments, paid) -> {
+            if (payments == 0) {
+                paid.run();
+            } else {
+                writer.run(rank, costs.paying(payments), storing(payments, paid));
+            }
+        };
+        writer.run(rank, costs.applying(items), storing(items, () -> then.accept(paying)));
     }
 
     void replay(long actions, long payments, Runnable then) {
-        run(costs.applying(actions, payments) + actions * Costs.ACTION_PARSING, storing(actions + payments, then));
+        run(
+                costs.applying(actions) + costs.paying(payments) + actions * Costs.ACTION_PARSING,
+                storing(actions + payments, then));
     }
 
     private Runnable storing(long actions, Runnable then) {

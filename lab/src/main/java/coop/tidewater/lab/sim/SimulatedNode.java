@@ -302,10 +302,9 @@ final class SimulatedNode implements Effects, Port.Listener {
                 .sum();
         ledgerThread.apply(
                 round,
-                payments,
-                () -> restorer.extend(() -> ledger.apply(orderers, round).ifPresent(head -> {
+                paying -> restorer.extend(() -> ledger.apply(orderers, round).ifPresent(head -> {
                     machine.sendMonitor().decided(head.header().height(), decidingEvents);
-                    applied(head);
+                    paying.pay(Math.min(payments, head.header().actionCount()), () -> applied(head));
                 })));
     }
 

@@ -22,13 +22,9 @@ import java.util.Optional;
  * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
  */
 public final class LedgerRules {
-    /** A payment takes two bytes of an event, and some hundreds of memory. This many take under a second to apply. */
-    private static final int MAX_PAYMENTS_PER_BLOCK = 1 << 18;
-
     /** An erasure reads a page of posts from the disk, even if it fails, and the block holds the new page: 11 KB. */
     private static final int MAX_ERASURES_PER_BLOCK = 1 << 11;
 
-    private final BlockRoom payments = new BlockRoom(MAX_PAYMENTS_PER_BLOCK);
     private final BlockRoom erasures = new BlockRoom(MAX_ERASURES_PER_BLOCK);
     private final Records records;
     private final Records.Array<Account> accounts;
@@ -46,7 +42,7 @@ public final class LedgerRules {
         this.timeMillis = timeMillis;
         this.meter = new Meter(records, timeMillis);
         this.spaces = new SpaceRules(records, meter, timeMillis);
-        this.payRuns = new PayRuns(records, meter);
+        this.payRuns = new PayRuns(records, meter, timeMillis);
         this.sanctions = new Sanctions(records);
         this.council = new Council(records, sanctions, meter, timeMillis);
         this.court = new Court(council, discipline, height, timeMillis);
@@ -74,7 +70,9 @@ public final class LedgerRules {
         meter.useNumber(signer, action.number(), charge.addsPage());
         Outcome outcome = perform(signer, action.operation());
         meter.draw(action, allowance.get(), outcome);
-        useRoom(action.operation(), outcome, coop);
+        if (action.operation() instanceof Operation.Erase) {
+            erasures.use(1, coop);
+        }
         return Optional.of(outcome);
     }
 
@@ -85,18 +83,10 @@ public final class LedgerRules {
 
     private boolean hasRoomFor(Operation operation, int coop) {
         return switch (operation) {
-            case Operation.PayBatch batch -> payments.fits(batch.payments(), coop);
+            case Operation.PayBatch batch -> payRuns.blockHasRoomFor(batch.payments(), coop);
             case Operation.Erase _ -> erasures.fits(1, coop);
             default -> true;
         };
-    }
-
-    private void useRoom(Operation operation, Outcome outcome, int coop) {
-        switch (operation) {
-            case Operation.PayBatch batch when outcome.succeeded() -> payments.use(batch.payments(), coop);
-            case Operation.Erase _ -> erasures.use(1, coop);
-            default -> {}
-        }
     }
 
     private Outcome perform(ActingAccount signer, Operation operation) {

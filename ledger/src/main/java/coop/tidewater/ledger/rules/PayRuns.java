@@ -8,18 +8,26 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Pay runs. A batch pays all of its rows or none, and one that pays none stays payable. The first that pays binds the run's
+ * Pay runs, for one block. A batch pays all of its rows or none, and one that pays none stays payable. The first that pays binds the run's
  * name; from then on the payer can pay only those rows under it, and each once, whoever signs and whatever they have lost.
  */
 final class PayRuns {
     private final Records.Array<Account> accounts;
     private final Records.Array<RunRecord> runs;
     private final Meter meter;
+    private final Records records;
+    private final PaymentPace pace;
 
-    PayRuns(Records records, Meter meter) {
+    PayRuns(Records records, Meter meter, long timeMillis) {
+        this.records = records;
+        this.pace = new PaymentPace(records.governance().paymentsBusyUntilMicros(), timeMillis);
         this.accounts = records.accounts();
         this.runs = records.runs();
         this.meter = meter;
+    }
+
+    boolean blockHasRoomFor(int payments, int coop) {
+        return pace.hasRoomFor(payments, coop);
     }
 
     Verdict pay(ActingAccount payer, Operation.PayBatch batch) {
@@ -41,6 +49,8 @@ final class PayRuns {
         meter.hold(payer.number(), Prices.of(paid) - known.map(Prices::of).orElse(0L));
         credit(payer.number(), -batch.credits().orElseThrow());
         batch.rows().forEach(row -> credit(row.recipient(), row.amount()));
+        pace.spend(batch.payments(), payer.account().coop());
+        records.setGovernance(records.governance().withPaymentsBusyUntilMicros(pace.busyUntilMicros()));
         return Verdict.DONE;
     }
 

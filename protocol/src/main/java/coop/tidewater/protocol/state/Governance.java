@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param operators by ascending seat id, also of seats that have left
  * @param proposalCount how many proposals were ever made
  * @param lastSuspensionMillis when nodes were last suspended, or 0
+ * @param paymentsBusyUntilMicros the block time by which the batches paid so far have been worked off; it paces the next ones
  */
 public record Governance(
         Roster roster,
@@ -26,7 +27,8 @@ public record Governance(
         long proposalCount,
         List<Proposal> proposals,
         List<Conviction> convictions,
-        long lastSuspensionMillis)
+        long lastSuspensionMillis,
+        long paymentsBusyUntilMicros)
         implements StateRecord {
     /** No change and no suspension takes the roster below this. */
     public static final int MIN_SEATS = 4;
@@ -100,11 +102,27 @@ public record Governance(
     }
 
     public Governance withRoster(Roster changed) {
-        return new Governance(changed, supply, operators, proposalCount, proposals, convictions, lastSuspensionMillis);
+        return new Governance(
+                changed,
+                supply,
+                operators,
+                proposalCount,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withSupply(long changed) {
-        return new Governance(roster, changed, operators, proposalCount, proposals, convictions, lastSuspensionMillis);
+        return new Governance(
+                roster,
+                changed,
+                operators,
+                proposalCount,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withOperator(Operator operator) {
@@ -112,25 +130,63 @@ public record Governance(
                         operators.stream().filter(other -> other.seat() != operator.seat()), Stream.of(operator))
                 .sorted(Comparator.comparingInt(Operator::seat))
                 .toList();
-        return new Governance(roster, supply, changed, proposalCount, proposals, convictions, lastSuspensionMillis);
+        return new Governance(
+                roster,
+                supply,
+                changed,
+                proposalCount,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withProposalCount(long changed) {
-        return new Governance(roster, supply, operators, changed, proposals, convictions, lastSuspensionMillis);
+        return new Governance(
+                roster,
+                supply,
+                operators,
+                changed,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withProposals(List<Proposal> changed) {
-        return new Governance(roster, supply, operators, proposalCount, changed, convictions, lastSuspensionMillis);
+        return new Governance(
+                roster,
+                supply,
+                operators,
+                proposalCount,
+                changed,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withConviction(Conviction conviction) {
         List<Conviction> changed =
                 Stream.concat(convictions.stream(), Stream.of(conviction)).toList();
-        return new Governance(roster, supply, operators, proposalCount, proposals, changed, lastSuspensionMillis);
+        return new Governance(
+                roster,
+                supply,
+                operators,
+                proposalCount,
+                proposals,
+                changed,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros);
     }
 
     public Governance withLastSuspensionMillis(long changed) {
-        return new Governance(roster, supply, operators, proposalCount, proposals, convictions, changed);
+        return new Governance(
+                roster, supply, operators, proposalCount, proposals, convictions, changed, paymentsBusyUntilMicros);
+    }
+
+    public Governance withPaymentsBusyUntilMicros(long changed) {
+        return new Governance(
+                roster, supply, operators, proposalCount, proposals, convictions, lastSuspensionMillis, changed);
     }
 
     public static Governance decode(Decoder in) {
@@ -141,6 +197,7 @@ public record Governance(
                 in.varint(),
                 in.list(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR, Proposal::decode),
                 in.list(Integer.MAX_VALUE, Conviction::decode),
+                in.varint(),
                 in.varint());
     }
 
@@ -149,6 +206,6 @@ public record Governance(
         roster.encode(out);
         out.varint(supply).list(operators, Operator::encode);
         out.varint(proposalCount).list(proposals, Proposal::encode);
-        out.list(convictions, Conviction::encode).varint(lastSuspensionMillis);
+        out.list(convictions, Conviction::encode).varint(lastSuspensionMillis).varint(paymentsBusyUntilMicros);
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim.store;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.rules.PaymentPace;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -39,7 +40,7 @@ import java.util.function.BiFunction;
 public final class StandInHistory {
     private record Placement(Hash action, long position, long height) {}
 
-    private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster) {}
+    private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster, long busyUntilMicros) {}
 
     private final Genesis genesis;
     private final StandInGovernance governance;
@@ -69,6 +70,9 @@ public final class StandInHistory {
     private Page write(BlockHeader previous, OrderedRound round) {
         var entries = new ArrayList<BlockBody.Entry>();
         int positions = 0;
+        long timeMillis = Math.max(previous.timeMillis(), round.timeMillis());
+        Page before = pages.get(previous.height());
+        var pace = new PaymentPace(before == null ? 0 : before.busyUntilMicros(), timeMillis);
         var evidence = new ArrayList<Evidence>();
         Roster roster = rosterAfter(previous);
         var eventsHash = new Encoder();
@@ -78,14 +82,17 @@ public final class StandInHistory {
             CheckedEvent checked = check.apply(event, roster);
             evidence.addAll(checked.evidence());
             for (Action action : checked.actions()) {
-                if (place(action, previous.position() + positions + 1, previous.height() + 1)) {
+                // Only treasuries pay in batches here, so each stands for its co-op.
+                int payments = action.operation().payments();
+                if (pace.hasRoomFor(payments, (int) action.signer())
+                        && place(action, previous.position() + positions + 1, previous.height() + 1)) {
                     entries.add(new BlockBody.Entry(action, Outcome.DONE));
-                    positions += 1 + action.operation().payments();
+                    positions += 1 + payments;
+                    pace.spend(payments, (int) action.signer());
                 }
             }
         }
         byte[] body = new BlockBody(List.of(), entries).bytes();
-        long timeMillis = Math.max(previous.timeMillis(), round.timeMillis());
         Roster next = governance.hear(evidence, roster, timeMillis);
         var header = new BlockHeader(
                 previous.height() + 1,
@@ -100,7 +107,7 @@ public final class StandInHistory {
                 previous.stateRoot(),
                 Hash.of(eventsHash),
                 next.equals(roster) ? Optional.empty() : Optional.of(next.hash()));
-        return new Page(header, round.events(), body, next);
+        return new Page(header, round.events(), body, next, pace.busyUntilMicros());
     }
 
     private Roster rosterAfter(BlockHeader block) {
