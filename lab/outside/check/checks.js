@@ -183,10 +183,14 @@ function shows(value, expected) {
   return (!used || showsUsed(value, used)) && Object.entries(fields).every(([field, wanted]) => isDeepStrictEqual(value[field], wanted));
 }
 
-/** An account shows exactly the used numbers above its pages, and the last page ends where a used range does. */
-function showsUsed({ pages, used: edges }, numbers) {
-  const end = pages.at(-1)?.end ?? 0;
-  const above = [...numbers].filter((number) => number >= end);
+/** An account shows exactly the used numbers above its pages, a page exactly its own, and the last page ends where a used range does. */
+function showsUsed({ pages, used, page }, numbers) {
+  const from = pages.at(-1)?.end ?? 0;
+  return showsExactly({ from, end: Infinity, used }, numbers) && (!page || showsExactly(page, numbers)) && (from === 0 || numbers.has(from - 1));
+}
+
+function showsExactly({ from, end, used: edges }, numbers) {
+  const within = [...numbers].filter((number) => number >= from && number < end);
   const shownCount = edges.reduce((sum, edge, index) => sum + (index % 2 === 0 ? -edge : edge), 0);
-  return shownCount === above.length && above.every((number) => isUsed(edges, number)) && (end === 0 || numbers.has(end - 1));
+  return shownCount === within.length && within.every((number) => isUsed(edges, number));
 }

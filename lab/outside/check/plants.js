@@ -126,6 +126,7 @@ const plants = {
   'P4 a read shows its position': {
     'a balance is wrong': (record) => record.misread({ balance: 0 }),
     'a used number is wrong': (record) => record.misread({ used: [1e9, 1e9 + 1] }),
+    'a number in a page is wrong': (record) => record.misread({ page: { from: 1e9, end: 1e9 + 1, used: [1e9, 1e9 + 1] } }),
     'a role is wrong': (record) => record.misread({ roles: [999] }),
   },
   'P5 no supermajority, no order': {

@@ -41,6 +41,17 @@ export function openRecord(array, number, { summary, leaves, body }, header) {
   return record;
 }
 
+/** An account, with the page of used numbers that has this one, if any does. */
+export function openNumber(account, number, proof, header) {
+  const part = (from, to) => ({ ...proof, leaves: proof.leaves.slice(from, to) });
+  const record = openRecord('accounts', account, part(0, 1), header);
+  const index = record.pages.findIndex(({ end }) => number < end);
+  demand(index >= 0 || proof.leaves.length === 1, 'a leaf is left over');
+  if (index < 0) return record;
+  const { end, page } = record.pages[index];
+  return { ...record, page: { from: record.pages[index - 1]?.end ?? 0, end, used: openRecord('numberPages', page, part(1), header) } };
+}
+
 /** The signature on a forger's event counts as zeros. What the reader gives are views, so they are blanked in a copy. */
 export function hashOfBody(encoded) {
   const copy = Buffer.from(encoded);

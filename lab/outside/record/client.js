@@ -1,16 +1,17 @@
 // Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
 import { bytes, demand, fromHex, join, octet, varint } from '../protocol/encoding.js';
-import { hashOfBody, isUsed, openBody, openReceipt, openRecord } from '../protocol/proofs.js';
+import { hashOfBody, isUsed, openBody, openNumber, openReceipt, openRecord } from '../protocol/proofs.js';
 import { Connection } from './connection.js';
 import { now } from './log.js';
 
-const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5 };
+const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5, number: 9 };
 const REDIAL_MILLIS = 200;
 
 export class Client {
   /** The highest position of any receipt or read so far, and the header that it hung from. */
   highest = { position: 0, height: 0 };
   #connections = [];
+  #pagesRead = 0;
   #loggedHeaders = new Set();
   #loggedBlocks = new Set();
 
@@ -25,11 +26,8 @@ export class Client {
     return this.#ask(node, join(octet(isRepeat ? 7 : 1), bytes(action.encoded)), { submitted: action.id }, {
       receipt: (reply, anchor) => this.#receipt(node, action.id, reply, anchor),
       closed: ({ proof }, anchor) => {
-        const part = (from, to) => ({ ...proof, leaves: proof.leaves.slice(from, to) });
-        const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, part(0, 1), anchor);
-        const paged = value.pages.find(({ end }) => action.number < end);
-        demand(paged || proof.leaves.length === 1, 'a leaf is left over');
-        const used = isUsed(paged ? openRecord('numberPages', paged.page, part(1), anchor) : value.used, action.number);
+        const { value } = this.#reading(node, { array: 'accounts', number: action.account, minPosition: 0 }, proof, anchor, action.number);
+        const used = isUsed((value.page ?? value).used, action.number);
         demand(used || (action.expiry > 0 && anchor.time > action.expiry), 'an open action was called closed');
         return this.log.add('closed', { node, id: action.id, why: used ? 'used' : 'expired' });
       },
@@ -44,7 +42,20 @@ export class Client {
     const query = array === 'governance' ? octet(QUERY_KINDS[array]) : join(octet(QUERY_KINDS[array]), varint(number));
     const asked = { array, number, minPosition, askedAt: now() };
     return this.#ask(node, join(octet(3), query, varint(minPosition)), {}, {
-      value: ({ proof }, anchor) => this.#reading(node, asked, proof, anchor),
+      value: async ({ proof }, anchor) => {
+        const read = this.#reading(node, asked, proof, anchor);
+        const pages = read.value?.pages ?? [];
+        if (pages.length > 0) await this.#readPage(node, number, pages[this.#pagesRead++ % pages.length].end - 1, read.position);
+        return read;
+      },
+    });
+  }
+
+  /** An account shows only its highest used numbers. This reads it again, with the page that has that one. */
+  #readPage(node, account, number, minPosition) {
+    const asked = { array: 'accounts', number: account, minPosition, askedAt: now() };
+    return this.#ask(node, join(octet(3), octet(QUERY_KINDS.number), varint(account), varint(number), varint(minPosition)), {}, {
+      value: ({ proof }, anchor) => this.#reading(node, asked, proof, anchor, number),
     });
   }
 
@@ -94,8 +105,8 @@ export class Client {
     return this.log.add('receipt', { node, id, ...receipt, block: anchor.hash });
   }
 
-  #reading(node, asked, proof, anchor) {
-    const value = openRecord(asked.array, asked.number, proof, anchor);
+  #reading(node, asked, proof, anchor, actionNumber) {
+    const value = actionNumber === undefined ? openRecord(asked.array, asked.number, proof, anchor) : openNumber(asked.number, actionNumber, proof, anchor);
     this.#saw(anchor);
     return this.log.add('read', { node, ...asked, position: anchor.position, height: anchor.height, value });
   }

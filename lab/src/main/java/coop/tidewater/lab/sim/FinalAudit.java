@@ -123,7 +123,7 @@ final class FinalAudit {
         Cast cast = world.cast();
         var balances = Balances.of(cast.accounts(), cast::startingCredits, monitor.findings());
         for (int account = 0; account < cast.accounts(); account++) {
-            Answer answer = ledger.read(account).orElseThrow();
+            Answer answer = ledger.read(new Query.OfAccount(account)).orElseThrow();
             balances.proved(
                     account,
                     answer.open(new Query.OfAccount(account)).orElseThrow().balance(),

@@ -7,8 +7,8 @@ import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,8 +68,8 @@ final class SafetyMonitor {
             broken(Promise.P4, "a read hangs from " + block + ", which is not in the order");
         }
         lastSaved.filter(saved -> answer.position() >= saved.position()).ifPresent(saved -> {
-            boolean showsAction = answer.open(new Query.OfAccount(saved.action().signer()))
-                    .filter(account -> !account.used().showsFree(saved.action().number()))
+            boolean showsAction = answer.open(saved.query())
+                    .filter(account -> account.use() != UsedNumbers.Use.FREE)
                     .isPresent();
             if (!showsAction) {
                 broken(

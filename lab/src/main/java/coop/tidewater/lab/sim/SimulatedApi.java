@@ -14,6 +14,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
@@ -43,7 +44,7 @@ final class SimulatedApi {
     record Read(BlockHeader block, Optional<Answer> proof) {}
 
     private record Reader(
-            Client client, long account, long minPosition, long untilMicros, Consumer<Optional<Read>> answer) {}
+            Client client, Query<?> query, long minPosition, long untilMicros, Consumer<Optional<Read>> answer) {}
 
     /** Each without the certified header, which a shared connection carries once for each block. */
     private static final int RECEIPT_BYTES = 500;
@@ -195,10 +196,10 @@ final class SimulatedApi {
     }
 
     /** A node that is behind holds the read for a while. The answer is empty if that is not enough, or if it is not serving. */
-    void read(Client client, long account, long minPosition, Consumer<Optional<Read>> answer) {
+    void read(Client client, Query<?> query, long minPosition, Consumer<Optional<Read>> answer) {
         receive(client, READ_BYTES, () -> {
-            var reader = new Reader(
-                    client, account, minPosition, machine.actor().nowMicros() + MAX_READ_WAIT_MICROS, answer);
+            var reader =
+                    new Reader(client, query, minPosition, machine.actor().nowMicros() + MAX_READ_WAIT_MICROS, answer);
             if (!machine.middleman().ignoresClients() && !answersRead(reader)) {
                 heldReads.add(reader);
             }
@@ -215,7 +216,7 @@ final class SimulatedApi {
         if (block.position() < reader.minPosition) {
             return false;
         }
-        Optional<Answer> proof = ledger.read(reader.account);
+        Optional<Answer> proof = ledger.read(reader.query);
         var read = new Read(proof.map(proved -> proved.anchor().header()).orElse(block), proof);
         reply(reader.client, READ_ANSWER_BYTES, () -> reader.answer.accept(Optional.of(read)));
         return true;

@@ -40,7 +40,12 @@ final class SimulatedClients implements Timers, NodeApi {
     record Closure(Action action, ActionStatus.Closed status) {}
 
     /** An action that a client has the receipt of. */
-    record Saved(Action action, long position) {}
+    record Saved(Action action, long position) {
+        /** The account alone does not show a number that lies in one of its pages. */
+        Query.OfNumber query() {
+            return new Query.OfNumber(action.signer(), action.number());
+        }
+    }
 
     private final World world;
     private final Plan plan;
@@ -125,7 +130,8 @@ final class SimulatedClients implements Timers, NodeApi {
     public void read(long reader, Query<?> query, long minPosition, int node, Listener listener) {
         var call = new Call(reader, stage.hasDevice(reader, seconds()), node, listener);
         Optional<Saved> saved = Optional.ofNullable(lastSaved.get(reader));
-        call.send(api -> api.read(call.client, reader, minPosition, answer -> {
+        Query<?> proved = saved.<Query<?>>map(Saved::query).orElse(new Query.OfAccount(reader));
+        call.send(api -> api.read(call.client, proved, minPosition, answer -> {
             answer.flatMap(SimulatedApi.Read::proof)
                     .ifPresent(proof -> world.monitor().proved(proof, saved));
             call.end(answer.<Reply>map(read -> new Reply.Value(read.block(), false))

@@ -75,7 +75,7 @@ class NonexistentParentTest {
                     Held late = held.remove();
                     replica.pass(late.peer(), late.share());
                 }
-                if (message instanceof Message.Share) {
+                if (message instanceof Message.Share || message instanceof Message.Certified) {
                     held.add(new Held(machine.nowMillis() + LATE_MILLIS, peer, message));
                 } else {
                     replica.pass(peer, message);

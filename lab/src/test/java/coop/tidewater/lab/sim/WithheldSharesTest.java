@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 class WithheldSharesTest {
     private static final int VICTIM = 12;
 
-    /** The victim needs every honest share, even of a node that had its certificate, with the liars' help, before it could sign. */
+    /**
+     * The victim needs every honest share, even of a node that had its certificate, with the liars' help, before it could sign.
+     * A neighbour may pass its certificate on, but need not.
+     */
     @Test
     void aNodeThatGetsNoLiarsShareStillMakesEveryCertificateItself() {
         var withholder = new Middleman() {
@@ -22,8 +25,17 @@ class WithheldSharesTest {
                 }
             }
         };
+        var noCertificates = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (!(message instanceof Message.Certified)) {
+                    replica.pass(peer, message);
+                }
+            }
+        };
         Result result = new Script(13)
                 .during(3, 15, new SimFault.Lie(List.of(0, 1, 2, 3), "withholding shares", _ -> withholder))
+                .during(3, 15, new Wiretap(VICTIM, _ -> noCertificates))
                 .run(15);
 
         assertThat(result.violations()).isEmpty();

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import java.util.Optional;
@@ -53,5 +54,5 @@ public interface NodeLedger extends Donor, Restorable {
     ActionStatus status(Action action);
 
     /** The account with its proof, if this ledger keeps accounts. */
-    Optional<Answer> read(long account);
+    Optional<Answer> read(Query<?> query);
 }

@@ -233,7 +233,7 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
-    public Optional<Answer> read(long account) {
-        return Optional.of(ledger.read(new Query.OfAccount(account)));
+    public Optional<Answer> read(Query<?> query) {
+        return Optional.of(ledger.read(query));
     }
 }

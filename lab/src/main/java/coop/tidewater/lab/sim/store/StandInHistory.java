@@ -20,6 +20,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.wire.Encoder;
@@ -288,7 +289,7 @@ public final class StandInHistory {
         }
 
         @Override
-        public Optional<Answer> read(long account) {
+        public Optional<Answer> read(Query<?> query) {
             return Optional.empty();
         }
     }
