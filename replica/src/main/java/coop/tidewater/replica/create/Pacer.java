@@ -1,5 +1,9 @@
 package coop.tidewater.replica.create;
 
+import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
+
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.BUSY_ROUNDS;
 import static coop.tidewater.replica.Tuning.FIRST_STEP_SHARE;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
@@ -114,7 +118,7 @@ public final class Pacer {
     private long nextStepMillis() {
         long round = guard.signedRound();
         OptionalLong start = beat.startOf(round);
-        if (beat.startOf(round + 1).isPresent()) {
+        if (beat.startOf(round + 1).isPresent() || (Off.is("eager") && tips.countFrom(round - 1) <= roster.supermajority() + roster.size() / SEATS_PER_SPARE)) {
             return madeMillis;
         }
         if (start.isEmpty()) {
@@ -129,7 +133,7 @@ public final class Pacer {
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
         lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
-        if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
+        if (!Off.is("skip") && slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }
         boolean isStep = slot.isWitness() || (!hasEndorsedEnough && endorsesEnough(slot, draft));
@@ -145,8 +149,8 @@ public final class Pacer {
     private boolean endorsesEnough(Slot slot, Draft draft) {
         long waitedMillis = clock.nowMillis() - beat.startOf(slot.round()).orElse(clock.nowMillis());
         return draft.endorsed() >= roster.supermajority()
-                && (draft.endorsed() >= beat.countOf(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
-                        || waitedMillis >= usualRoundTripMillis);
+                && (draft.endorsed() >= tips.countFrom(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
+                        || !!Off.is("nearlyall") || waitedMillis >= usualRoundTripMillis);
     }
 
     /**
@@ -157,7 +161,7 @@ public final class Pacer {
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        if (start.isEmpty() && beat.isBehind()) {
+        if (!Off.is("behind") && start.isEmpty() && beat.isBehind()) {
             start = beat.startOf(round - 1).stream()
                     .map(before -> before + lengthMillis)
                     .findAny();
@@ -166,7 +170,7 @@ public final class Pacer {
         return isBusy
                 && lateMillis > LATE_WITNESS_SHARE * (double) lengthMillis
                 && lateMillis < lengthMillis * 3 / 2
-                && beat.countOf(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
+                && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
     /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
@@ -207,7 +211,7 @@ public final class Pacer {
      * lagging node makes no events, and forwards its actions, for as long as the others manage without it.
      */
     public boolean sitsOut() {
-        if (!link.isLagging()) {
+        if (!(!Off.is("sitout") && link.isLagging())) {
             return false;
         }
         if (isRoundStuck()) {

@@ -1,5 +1,12 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
@@ -61,7 +68,12 @@ public final class EventBuffer {
     /** The hashes of events just below the floor, by slot, kept while catching up: compact events above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
-    public EventBuffer(
+    /** The creators whose compact events have lately failed to match the parents held here, and when the last began to. */
+private final BitSet mismatched = new BitSet();
+
+private long mismatchedMillis;
+
+public EventBuffer(
             Roster roster,
             Pace pace,
             Hashgraph graph,
@@ -179,7 +191,7 @@ public final class EventBuffer {
             return;
         }
         budgets.payOwn(event);
-        if (sponsor >= 0) {
+        if (!Off.is("blame") && sponsor >= 0) {
             tips.cameOutOfTurn(sponsor);
         }
     }
@@ -283,7 +295,7 @@ public final class EventBuffer {
         for (int i = 0; i < parents.length; i++) {
             long slot = compact.parentSlot(i);
             if (Slot.roundOf(slot) < graph.floor()) {
-                parents[i] = pruned.get(slot);
+                parents[i] = !Off.is("pruned") ? pruned.get(slot) : null;
                 areAllKnown &= parents[i] != null;
                 continue;
             }
@@ -296,16 +308,20 @@ public final class EventBuffer {
             }
         }
         if (child.missing > 0) {
-            wantInFullIf(isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+            wantInFullIf(isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
-        wantInFullIf(event == null, child);
+        if (event == null && !mismatched.get(child.ref().creator())) {
+mismatched.set(child.ref().creator());
+mismatchedMillis = clock.nowMillis();
+}
+wantInFullIf(event == null, child);
         return event;
     }
 
     private @Nullable EventRef likeliestForkIn(long slot) {
-        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
+        EventRef pushed = !Off.is("contested") && tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
         return pushed != null && graph.find(pushed) != null ? pushed : null;
     }
 
@@ -317,7 +333,20 @@ public final class EventBuffer {
         }
     }
 
-    /** Older than any parent that an honest creator chooses, its own aside. */
+    /**
+ * Once honest creators' events fail to match, a fork has divided the network, and others that build on a forker will fail too.
+ * If all hold the same branch they go on matching, and to pull them in full would cost a second copy of every event.
+ */
+private boolean isAcrossAFork(BufferedEvent child) {
+    return mismatched.cardinality() > roster.tolerated()
+            && child.isCompact()
+            && !child.isWantedInFull
+            && !tips.isForker(child.ref().creator())
+            && IntStream.range(0, child.event.parentCount())
+                    .anyMatch(parent -> tips.isForker(Slot.creatorOf(child.event.parentSlot(parent))));
+}
+
+/** Older than any parent that an honest creator chooses, its own aside. */
     private boolean isAncient(long parentRound, BufferedEvent child) {
         return parentRound < child.round() - 1 - tips.oldestParentRounds();
     }
@@ -329,14 +358,6 @@ public final class EventBuffer {
                 && graph.highestRound() >= graph.floor() + graph.depth();
     }
 
-    /** Nobody pays for a forker's event that is asked for by its slot, so that wait must not be the last. */
-    private boolean waitsForAForker(BufferedEvent event) {
-        return tips.hasForkers()
-                && clock.nowMillis() - event.arrivedMillis > LATE_MILLIS
-                && event.awaited.stream()
-                        .anyMatch(
-                                parent -> parent.isOpen && tips.isForker(Slot.creatorOf(parent.request.packedSlot())));
-    }
 
     private boolean await(EventRequest request, BufferedEvent child) {
         if (!buffered.add(child)) {
@@ -368,10 +389,7 @@ public final class EventBuffer {
 
     /** Notes the signs that others would have trouble getting the event, if this node chose it as a parent. */
     private void judge(BufferedEvent event) {
-        // The round went on while it waited, so what it lacked was not something that everybody builds on.
-        boolean wasOvertaken =
-                event.round() < graph.highestRound() && clock.nowMillis() - event.arrivedMillis > LATE_MILLIS;
-        if (event.isOutOfTurn || wasOvertaken) {
+        if (event.isOutOfTurn ) {
             tips.cameOutOfTurn(event.ref().creator());
         }
         if (isAncient(event.oldestOtherParentRound, event)) {
@@ -417,8 +435,7 @@ public final class EventBuffer {
             int patienceMillis = tips.isForker(event.ref().creator()) ? STUCK_MILLIS : BUFFER_MILLIS;
             if (clock.nowMillis() - event.arrivedMillis > patienceMillis && !missing.isAwaited(event)) {
                 buffered.remove(event);
-            } else if (event.missing > 0 && event.isCompact() && !event.isWantedInFull) {
-                wantInFullIf(hasLostAParent(event) || waitsForAForker(event), event);
+            } else if (event.missing > 0) { wantInFullIf(hasLostAParent(event) || isAcrossAFork(event), event);
             }
         }
     }
@@ -426,7 +443,11 @@ public final class EventBuffer {
     /** @param mayPull whether peers still hold the rounds that this node lacks */
     public void sweep(boolean mayPull) {
         reviewBuffer();
-        missing.sweep(mayPull);
+if (!Off.is("waitsforker")) missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
+if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
+mismatched.clear();
+}
+missing.sweep(mayPull);
     }
 
     public long tick(boolean mayPull) {

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -106,7 +108,7 @@ public final class ForkDetector {
                 isRoundsLater |= parent.round() >= forker.round + FRESH_ROUNDS;
             }
         }
-        if (isRoundsLater) {
+        if (!Off.is("accomplice") && isRoundsLater) {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
@@ -85,9 +87,9 @@ public final class Gossip {
      */
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
-                .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
+                .filter(peer -> !(!Off.is("farbehind") && peer.isFarBehind()) && !isOnlooker(peer.id))
                 .sorted(Comparator.comparing(
-                                (Peer peer) -> !tips.hasReached(roster.creatorOf(peer.id), own.round() - FRESH_ROUNDS))
+                                (Peer peer) -> !Off.is("laggardslast") && !tips.hasReached(roster.creatorOf(peer.id), own.round() - FRESH_ROUNDS))
                         .thenComparingLong(peer -> -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
@@ -120,7 +122,7 @@ public final class Gossip {
                 .mapToObj(creator ->
                         EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
                 .toList();
-        if (!lacking.isEmpty()
+        if (!Off.is("seek") && !lacking.isEmpty()
                 && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
                 && tips.roundAgeMillis() < SLOW_MILLIS) {
             Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
@@ -139,7 +141,7 @@ public final class Gossip {
     public void cameByAnother(int sender, EventRef event) {
         if (event.round() >= certifier.certifiedRound()
                 && !tips.isForker(event.creator())
-                && relays.shouldAskFor(event.creator())) {
+                && !Off.is("relay") && relays.shouldAskFor(event.creator())) {
             sendQueue.send(sender, new Message.Pull(roster.epoch(), List.of(EventRequest.after(event))));
             counters.add(Mark.RELAYS_ASKED);
         }

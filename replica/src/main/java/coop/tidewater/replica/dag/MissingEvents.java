@@ -1,5 +1,9 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.EVENT_PATIENCE_MILLIS;
 import static coop.tidewater.replica.Tuning.MISSING_EVENTS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -80,12 +84,12 @@ final class MissingEvents {
                 new Fetcher.Policy(EVENT_PATIENCE_MILLIS, window, window), this::holdersOf, this::ask, peers, clock);
     }
 
+
     void need(EventRequest request, BufferedEvent dependent) {
         MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : delayMillis);
         missing.dependents.add(dependent);
-        if (!tips.isForker(dependent.sponsor) && !missing.sponsors.get(dependent.sponsor)) {
-            missing.sponsors.set(dependent.sponsor);
-            missing.hasNews = true;
+        if (!tips.isForker(dependent.sponsor)) {
+            add(dependent.sponsor, missing.sponsors, missing);
         }
         dependent.awaited.add(missing);
         dependent.missing++;
@@ -100,22 +104,39 @@ final class MissingEvents {
         return peer == BufferedEvent.FROM_LOG || countByOpener.getOrDefault(peer, 0) < MISSING_EVENTS / roster.size();
     }
 
-    private MissingEvent open(EventRequest request, int holder, long delayMillis) {
+
+
+private MissingEvent open(EventRequest request, int holder, long delayMillis) {
         MissingEvent missing = open.get(request);
+        boolean isNew = missing == null;
         if (missing == null) {
             missing = new MissingEvent(request, holder, clock.nowMillis());
             open.put(request, missing);
             countByOpener.merge(holder, 1, Integer::sum);
         }
-        if (copyOf(missing) == null) {
+        if ((isNew || request.isExact()) && copyOf(missing) == null) {
             fetcher.want(request, delayMillis);
         }
-        if (holder != BufferedEvent.FROM_LOG && !missing.holders.get(holder)) {
-            missing.holders.set(holder);
-            missing.hasNews = true;
+        if (holder != BufferedEvent.FROM_LOG && add(holder, missing.holders, missing)) {
             fetcher.hurry(request);
         }
         return missing;
+    }
+
+    /** Tells whether that is news, which it is only until more are known than can be lying. */
+    private boolean add(int node, BitSet known, MissingEvent missing) {
+        boolean isNews = !known.get(node) && known.cardinality() <= roster.tolerated();
+        known.set(node);
+        missing.hasNews |= isNews;
+        return isNews;
+    }
+
+    /** The events that have long waited for a forker's event by its slot, for which nobody pays. */
+    List<BufferedEvent> waitingForForkers() {
+        return open.values().stream()
+                .filter(missing -> !namesOneEvent(missing) && clock.nowMillis() - missing.openedMillis > LATE_MILLIS)
+                .flatMap(MissingEvent::waitingDependents)
+                .toList();
     }
 
     /** The event, if it is in the buffer and need not be pulled again. */
@@ -132,7 +153,7 @@ final class MissingEvents {
                 passDown(missing, event);
                 if (event.sender != BufferedEvent.FROM_LOG
                         && missing.asked.get(event.sender)
-                        && isWantedByTheHeeded(missing)) {
+                        && !Off.is("chain") && isWantedByTheHeeded(missing)) {
                     askForItsChain(event);
                 }
             }
@@ -230,8 +251,7 @@ final class MissingEvents {
     private void passDown(MissingEvent above, BufferedEvent copy) {
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
-                below.hasNews = true;
-                fetcher.hurry(below.request);
+                below.hasNews = true; fetcher.hurry(below.request);
             }
             if (below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors)) {
                 below.hasNews = true;
@@ -279,7 +299,7 @@ final class MissingEvents {
     /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */
     private void probeIfDue(MissingEvent missing, BufferedEvent copy) {
         long now = clock.nowMillis();
-        if (!missing.request.isExact() && now >= missing.probeMillis) {
+        if (!Off.is("probe") && !missing.request.isExact() && now >= missing.probeMillis) {
             missing.probeMillis = now + Math.min(now - missing.openedMillis, STALL_MILLIS);
             Peer holder =
                     peers.choose(holdersOf(missing.request), _ -> peers.random().nextDouble());

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.peers;
 
+import coop.tidewater.replica.Off;
+
 import static coop.tidewater.replica.Tuning.CONGESTED_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LINK_CUT;
@@ -48,7 +50,7 @@ public final class LinkEstimate {
             unqueuedMillis = clock.nowMillis();
             share = areOwnEventsLate ? share : Math.min(1, share + LINK_GAIN);
         }
-        if (roundTripMillis < LATE_MILLIS) {
+        if (roundTripMillis < QUEUED_MILLIS) {
             promptMillis = clock.nowMillis();
         }
         peer.sawRoundTrip(roundTripMillis);
@@ -56,7 +58,7 @@ public final class LinkEstimate {
 
     /** Own events that are ordered late are the other sign of a weak link. */
     public void sawOwnEvents(boolean areLate) {
-        areOwnEventsLate = areLate;
+        areLate &= !Off.is("ownlate"); areOwnEventsLate = areLate;
         cutIf(areLate);
     }
 
@@ -76,6 +78,6 @@ public final class LinkEstimate {
 
     /** Whether this node is far from everyone, as it is behind a slow or a congested link. */
     public boolean isLagging() {
-        return clock.nowMillis() - promptMillis > SLOW_MILLIS;
+        return clock.nowMillis() - promptMillis > CONGESTED_MILLIS;
     }
 }
