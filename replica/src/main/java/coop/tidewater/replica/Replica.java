@@ -128,13 +128,13 @@ public final class Replica {
             return;
         }
         if (!(message instanceof Message.Piece)) {
-            if (!Off.is("yield")) chunks.yieldTo(message.sizeBytes());
+            chunks.yieldTo(message.sizeBytes());
         }
         switch (message) {
             case Vouch vouch -> epoch.vouching.receive(peer, vouch);
             case CompactEvent event -> {
                 if (event.epoch() == epoch.roster.epoch() + 1 && epoch.roster.creatorOf(peer) >= 0) {
-                    if (!Off.is("nextepoch")) nextEpochEvents.keep(peer, event, epoch.roster.size());
+                    nextEpochEvents.keep(peer, event, epoch.roster.size());
                 }
                 epoch.receive(peer, event);
             }
@@ -212,7 +212,7 @@ public final class Replica {
 
     /** The processor has been this busy, from 0 to 1, for this long. A node that never says so keeps its full pace. */
     public void wasBusy(double share, long forMillis) {
-        if (!Off.is("tempo")) tempo.wasBusy(share, forMillis);
+        tempo.wasBusy(share, forMillis);
     }
 
     /** Answers {@link Effects#check}. */

@@ -1,7 +1,5 @@
 package coop.tidewater.replica.certify;
 
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
@@ -379,7 +377,8 @@ public final class Certifier {
             return false;
         }
         effects.certify(proof);
-        if (!Off.is("seal") && oldest.ownShare != null) { passOn(proof);
+        if (oldest.ownShare != null) {
+            passOn(proof);
         }
         pending.removeFirst();
         moveTo(applied.header(), applied.nextRoster());

@@ -62,14 +62,14 @@ final class Beat {
             witnessMade(
                     creator,
                     event.ref().round(),
-                    nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS)); }
- }
+                    nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS));
+        }
+    }
 
     /** Whether most of the last few events were held up, so that this node does not know the present yet. */
     boolean isBehind() {
         return Integer.bitCount(recentlyQueued) > Integer.SIZE / 2;
     }
-
 
     /** @param madeMillis by this node's clock */
     void witnessMade(int creator, long round, long madeMillis) {

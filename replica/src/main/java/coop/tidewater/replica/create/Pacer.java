@@ -1,9 +1,5 @@
 package coop.tidewater.replica.create;
 
-import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
-
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.BUSY_ROUNDS;
 import static coop.tidewater.replica.Tuning.FIRST_STEP_SHARE;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
@@ -118,14 +114,14 @@ public final class Pacer {
     private long nextStepMillis() {
         long round = guard.signedRound();
         OptionalLong start = beat.startOf(round);
-        if (beat.startOf(round + 1).isPresent() || (Off.is("eager") && tips.countFrom(round - 1) <= roster.supermajority() + roster.size() / SEATS_PER_SPARE)) {
+        if (beat.startOf(round + 1).isPresent()) {
             return madeMillis;
         }
         if (start.isEmpty()) {
             return madeMillis + pace.eventMillis();
         }
-        long roundMillis = Math.clamp(
-                beat.lengthBefore(round) + 2L * LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
+        long roundMillis =
+                Math.clamp(beat.lengthBefore(round) - LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
         return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (FIRST_STEP_SHARE * (double) roundMillis));
     }
 
@@ -133,7 +129,7 @@ public final class Pacer {
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
         lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
-        if (!Off.is("skip") && slot.isWitness() && wouldSplitTheVote(slot.round())) {
+        if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }
         boolean isStep = slot.isWitness() || (!hasEndorsedEnough && endorsesEnough(slot, draft));
@@ -150,7 +146,7 @@ public final class Pacer {
         long waitedMillis = clock.nowMillis() - beat.startOf(slot.round()).orElse(clock.nowMillis());
         return draft.endorsed() >= roster.supermajority()
                 && (draft.endorsed() >= tips.countFrom(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
-                        || !!Off.is("nearlyall") || waitedMillis >= usualRoundTripMillis);
+                        || waitedMillis >= usualRoundTripMillis);
     }
 
     /**
@@ -161,7 +157,7 @@ public final class Pacer {
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        if (!Off.is("behind") && start.isEmpty() && beat.isBehind()) {
+        if (start.isEmpty() && beat.isBehind()) {
             start = beat.startOf(round - 1).stream()
                     .map(before -> before + lengthMillis)
                     .findAny();
@@ -211,7 +207,7 @@ public final class Pacer {
      * lagging node makes no events, and forwards its actions, for as long as the others manage without it.
      */
     public boolean sitsOut() {
-        if (!(!Off.is("sitout") && link.isLagging())) {
+        if (!link.isLagging()) {
             return false;
         }
         if (isRoundStuck()) {

@@ -1,15 +1,8 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
-
-import java.util.BitSet;
-import java.util.stream.IntStream;
-
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -34,9 +27,11 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events enter the graph, and when: checked, paid for, with all their parents, and forks only if needed. */
@@ -69,11 +64,11 @@ public final class EventBuffer {
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
     /** The creators whose compact events have lately failed to match the parents held here, and when the last began to. */
-private final BitSet mismatched = new BitSet();
+    private final BitSet mismatched = new BitSet();
 
-private long mismatchedMillis;
+    private long mismatchedMillis;
 
-public EventBuffer(
+    public EventBuffer(
             Roster roster,
             Pace pace,
             Hashgraph graph,
@@ -191,7 +186,7 @@ public EventBuffer(
             return;
         }
         budgets.payOwn(event);
-        if (!Off.is("blame") && sponsor >= 0) {
+        if (sponsor >= 0) {
             tips.cameOutOfTurn(sponsor);
         }
     }
@@ -295,7 +290,7 @@ public EventBuffer(
         for (int i = 0; i < parents.length; i++) {
             long slot = compact.parentSlot(i);
             if (Slot.roundOf(slot) < graph.floor()) {
-                parents[i] = !Off.is("pruned") ? pruned.get(slot) : null;
+                parents[i] = pruned.get(slot);
                 areAllKnown &= parents[i] != null;
                 continue;
             }
@@ -308,20 +303,21 @@ public EventBuffer(
             }
         }
         if (child.missing > 0) {
-            wantInFullIf(isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+            wantInFullIf(
+                    isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
         if (event == null && !mismatched.get(child.ref().creator())) {
-mismatched.set(child.ref().creator());
-mismatchedMillis = clock.nowMillis();
-}
-wantInFullIf(event == null, child);
+            mismatched.set(child.ref().creator());
+            mismatchedMillis = clock.nowMillis();
+        }
+        wantInFullIf(event == null, child);
         return event;
     }
 
     private @Nullable EventRef likeliestForkIn(long slot) {
-        EventRef pushed = !Off.is("contested") && tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
+        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
         return pushed != null && graph.find(pushed) != null ? pushed : null;
     }
 
@@ -334,19 +330,19 @@ wantInFullIf(event == null, child);
     }
 
     /**
- * Once honest creators' events fail to match, a fork has divided the network, and others that build on a forker will fail too.
- * If all hold the same branch they go on matching, and to pull them in full would cost a second copy of every event.
- */
-private boolean isAcrossAFork(BufferedEvent child) {
-    return mismatched.cardinality() > roster.tolerated()
-            && child.isCompact()
-            && !child.isWantedInFull
-            && !tips.isForker(child.ref().creator())
-            && IntStream.range(0, child.event.parentCount())
-                    .anyMatch(parent -> tips.isForker(Slot.creatorOf(child.event.parentSlot(parent))));
-}
+     * Once honest creators' events fail to match, a fork has divided the network, and others that build on a forker will fail too.
+     * If all hold the same branch they go on matching, and to pull them in full would cost a second copy of every event.
+     */
+    private boolean isAcrossAFork(BufferedEvent child) {
+        return mismatched.cardinality() > roster.tolerated()
+                && child.isCompact()
+                && !child.isWantedInFull
+                && !tips.isForker(child.ref().creator())
+                && IntStream.range(0, child.event.parentCount())
+                        .anyMatch(parent -> tips.isForker(Slot.creatorOf(child.event.parentSlot(parent))));
+    }
 
-/** Older than any parent that an honest creator chooses, its own aside. */
+    /** Older than any parent that an honest creator chooses, its own aside. */
     private boolean isAncient(long parentRound, BufferedEvent child) {
         return parentRound < child.round() - 1 - tips.oldestParentRounds();
     }
@@ -357,7 +353,6 @@ private boolean isAcrossAFork(BufferedEvent child) {
                 && event.round() > graph.floor()
                 && graph.highestRound() >= graph.floor() + graph.depth();
     }
-
 
     private boolean await(EventRequest request, BufferedEvent child) {
         if (!buffered.add(child)) {
@@ -389,7 +384,7 @@ private boolean isAcrossAFork(BufferedEvent child) {
 
     /** Notes the signs that others would have trouble getting the event, if this node chose it as a parent. */
     private void judge(BufferedEvent event) {
-        if (event.isOutOfTurn ) {
+        if (event.isOutOfTurn) {
             tips.cameOutOfTurn(event.ref().creator());
         }
         if (isAncient(event.oldestOtherParentRound, event)) {
@@ -435,7 +430,8 @@ private boolean isAcrossAFork(BufferedEvent child) {
             int patienceMillis = tips.isForker(event.ref().creator()) ? STUCK_MILLIS : BUFFER_MILLIS;
             if (clock.nowMillis() - event.arrivedMillis > patienceMillis && !missing.isAwaited(event)) {
                 buffered.remove(event);
-            } else if (event.missing > 0) { wantInFullIf(hasLostAParent(event) || isAcrossAFork(event), event);
+            } else if (event.missing > 0) {
+                wantInFullIf(hasLostAParent(event) || isAcrossAFork(event), event);
             }
         }
     }
@@ -443,11 +439,11 @@ private boolean isAcrossAFork(BufferedEvent child) {
     /** @param mayPull whether peers still hold the rounds that this node lacks */
     public void sweep(boolean mayPull) {
         reviewBuffer();
-if (!Off.is("waitsforker")) missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
-if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
-mismatched.clear();
-}
-missing.sweep(mayPull);
+        missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
+        if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
+            mismatched.clear();
+        }
+        missing.sweep(mayPull);
     }
 
     public long tick(boolean mayPull) {

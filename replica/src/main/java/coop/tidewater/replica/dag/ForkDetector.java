@@ -1,7 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -108,7 +106,7 @@ public final class ForkDetector {
                 isRoundsLater |= parent.round() >= forker.round + FRESH_ROUNDS;
             }
         }
-        if (!Off.is("accomplice") && isRoundsLater) {
+        if (isRoundsLater) {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }

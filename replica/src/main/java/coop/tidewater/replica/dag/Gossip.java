@@ -1,9 +1,6 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
-import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -81,16 +78,11 @@ public final class Gossip {
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
 
-    /**
-     * Peers that the round waits for go first, and of those the farthest, so that the upload and the journey overlap. Returns
-     * how many peers it went to.
-     */
+    /** The farthest go first, so that the upload and the journey overlap. Returns how many peers it went to. */
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
-                .filter(peer -> !(!Off.is("farbehind") && peer.isFarBehind()) && !isOnlooker(peer.id))
-                .sorted(Comparator.comparing(
-                                (Peer peer) -> !Off.is("laggardslast") && !tips.hasReached(roster.creatorOf(peer.id), own.round() - FRESH_ROUNDS))
-                        .thenComparingLong(peer -> -peer.roundTripMillis()))
+                .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
+                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));
@@ -122,7 +114,7 @@ public final class Gossip {
                 .mapToObj(creator ->
                         EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
                 .toList();
-        if (!Off.is("seek") && !lacking.isEmpty()
+        if (!lacking.isEmpty()
                 && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
                 && tips.roundAgeMillis() < SLOW_MILLIS) {
             Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
@@ -141,7 +133,7 @@ public final class Gossip {
     public void cameByAnother(int sender, EventRef event) {
         if (event.round() >= certifier.certifiedRound()
                 && !tips.isForker(event.creator())
-                && !Off.is("relay") && relays.shouldAskFor(event.creator())) {
+                && relays.shouldAskFor(event.creator())) {
             sendQueue.send(sender, new Message.Pull(roster.epoch(), List.of(EventRequest.after(event))));
             counters.add(Mark.RELAYS_ASKED);
         }

@@ -1,10 +1,7 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
-
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.EVENT_PATIENCE_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MISSING_EVENTS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
@@ -84,7 +81,6 @@ final class MissingEvents {
                 new Fetcher.Policy(EVENT_PATIENCE_MILLIS, window, window), this::holdersOf, this::ask, peers, clock);
     }
 
-
     void need(EventRequest request, BufferedEvent dependent) {
         MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : delayMillis);
         missing.dependents.add(dependent);
@@ -104,9 +100,7 @@ final class MissingEvents {
         return peer == BufferedEvent.FROM_LOG || countByOpener.getOrDefault(peer, 0) < MISSING_EVENTS / roster.size();
     }
 
-
-
-private MissingEvent open(EventRequest request, int holder, long delayMillis) {
+    private MissingEvent open(EventRequest request, int holder, long delayMillis) {
         MissingEvent missing = open.get(request);
         boolean isNew = missing == null;
         if (missing == null) {
@@ -153,7 +147,7 @@ private MissingEvent open(EventRequest request, int holder, long delayMillis) {
                 passDown(missing, event);
                 if (event.sender != BufferedEvent.FROM_LOG
                         && missing.asked.get(event.sender)
-                        && !Off.is("chain") && isWantedByTheHeeded(missing)) {
+                        && isWantedByTheHeeded(missing)) {
                     askForItsChain(event);
                 }
             }
@@ -251,7 +245,8 @@ private MissingEvent open(EventRequest request, int holder, long delayMillis) {
     private void passDown(MissingEvent above, BufferedEvent copy) {
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
-                below.hasNews = true; fetcher.hurry(below.request);
+                below.hasNews = true;
+                fetcher.hurry(below.request);
             }
             if (below.isOpen && namesOneEvent(above) && addUpToAnHonestOne(above.sponsors, below.sponsors)) {
                 below.hasNews = true;
@@ -299,7 +294,7 @@ private MissingEvent open(EventRequest request, int holder, long delayMillis) {
     /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */
     private void probeIfDue(MissingEvent missing, BufferedEvent copy) {
         long now = clock.nowMillis();
-        if (!Off.is("probe") && !missing.request.isExact() && now >= missing.probeMillis) {
+        if (!missing.request.isExact() && now >= missing.probeMillis) {
             missing.probeMillis = now + Math.min(now - missing.openedMillis, STALL_MILLIS);
             Peer holder =
                     peers.choose(holdersOf(missing.request), _ -> peers.random().nextDouble());

@@ -1,7 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -142,7 +140,7 @@ public final class Tips {
     }
 
     private boolean isSuspect(int creator) {
-        return (!Off.is("heldback") && heldBack.get(creator)) || reputation.isSuspect(seatOf(creator), Role.PARENT);
+        return heldBack.get(creator) || reputation.isSuspect(seatOf(creator), Role.PARENT);
     }
 
     /** In a stuck round every tip that could help it is chosen, so suspicion can stop no round. */

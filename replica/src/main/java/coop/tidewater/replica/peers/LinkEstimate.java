@@ -1,9 +1,6 @@
 package coop.tidewater.replica.peers;
 
-import coop.tidewater.replica.Off;
-
 import static coop.tidewater.replica.Tuning.CONGESTED_MILLIS;
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LINK_CUT;
 import static coop.tidewater.replica.Tuning.LINK_GAIN;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
@@ -58,7 +55,7 @@ public final class LinkEstimate {
 
     /** Own events that are ordered late are the other sign of a weak link. */
     public void sawOwnEvents(boolean areLate) {
-        areLate &= !Off.is("ownlate"); areOwnEventsLate = areLate;
+        areOwnEventsLate = areLate;
         cutIf(areLate);
     }
 
