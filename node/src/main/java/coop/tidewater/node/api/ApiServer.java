@@ -5,10 +5,6 @@ import coop.tidewater.ledger.Receipts;
 import coop.tidewater.node.Niceness;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.net.Gathering;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Problem.Code;
-import coop.tidewater.protocol.api.Response;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -117,7 +113,7 @@ public final class ApiServer implements AutoCloseable {
         this.tls = tls;
         this.ledger = ledger;
 
-        this.desk = new PendingActions(ledger, host, this::onDeskThread, this::conclude);
+        this.desk = new PendingActions(ledger, host, this::onDeskThread);
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
@@ -192,20 +188,6 @@ public final class ApiServer implements AutoCloseable {
         });
         desk.review();
         heldReads.review();
-    }
-
-    private void conclude(Action action, List<Ticket> waiters) {
-        readers.execute(() -> {
-            Response response = new Problem(Code.OUTCOME_UNKNOWN, "the action's key no longer speaks for its account");
-            try {
-                response = reads.finalWordOn(action).orElse(response);
-            } catch (RuntimeException e) {
-                response = new Problem(Code.OUTCOME_UNKNOWN, Reads.failed(e).detail());
-            }
-            for (Ticket ticket : waiters) {
-                ticket.answer(response);
-            }
-        });
     }
 
     private void onDeskThread(Runnable task) {

@@ -258,10 +258,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
         requestBytes += change * bytes;
     }
 
-    /** Serves again a read that was held back. Any thread may call this. */
+    /** Any thread may call this. */
     void readAgain(Ticket ticket) {
         FairScheduler.post(channel.eventLoop(), () -> {
-            (ticket.request() instanceof Request.Read ? reads : downloads).add(ticket);
+            (ticket.request() instanceof Request.StateHashAt ? downloads : reads).add(ticket);
             update();
         });
     }

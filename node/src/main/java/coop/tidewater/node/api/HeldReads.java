@@ -41,8 +41,7 @@ final class HeldReads {
     /** On the desk's thread, after every block. */
     void release() {
         while (!held.isEmpty() && positionNeeded(held.element()) <= position()) {
-            Ticket ticket = held.remove();
-            ticket.caller().readAgain(ticket);
+            held.remove().readAgain();
         }
     }
 

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 
 /**
  * The actions that this node has taken, and the clients who wait for their receipts. One thread changes it.
@@ -58,19 +57,17 @@ final class PendingActions {
     private final Ledger ledger;
     private final Host host;
     private final Executor thread;
-    private final BiConsumer<Action, List<Ticket>> conclude;
+
     private final Map<Hash, Pending> pending = new ConcurrentHashMap<>();
 
     private final List<Item> settled = new ArrayList<>();
 
     private long receiptedHeight;
 
-    /** @param conclude answers the clients of an action that can no longer be applied, on another thread */
-    PendingActions(Ledger ledger, Host host, Executor thread, BiConsumer<Action, List<Ticket>> conclude) {
+    PendingActions(Ledger ledger, Host host, Executor thread) {
         this.ledger = ledger;
         this.host = host;
         this.thread = thread;
-        this.conclude = conclude;
     }
 
     /** Any thread may ask. */
@@ -99,7 +96,7 @@ final class PendingActions {
             for (Arrival arrival : arrivals) {
                 // A block that came in between may hold the action, and its receipts have gone by.
                 if (checkedAtHeight < receiptedHeight && ledger.standing(arrival.action()) != Standing.OPEN) {
-                    conclude.accept(arrival.action(), List.of(arrival.ticket()));
+                    arrival.ticket().readAgain();
                     continue;
                 }
                 Pending entry = pending.computeIfAbsent(arrival.action().id(), _ -> {
@@ -167,7 +164,7 @@ final class PendingActions {
                 entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
                 if (ledger.standing(entry.action) != Standing.OPEN) {
                     settle(entry);
-                    conclude.accept(entry.action, entry.waiters);
+                    entry.waiters.forEach(Ticket::readAgain);
                 } else {
                     ledger.passesOver(entry.action).ifPresent(over -> settle(entry, Problem.passedOver(over)));
                 }

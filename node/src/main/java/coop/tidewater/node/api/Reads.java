@@ -41,7 +41,9 @@ final class Reads {
         NodeStatus status = host.status();
         long position = ledger.certified().header().position();
         for (Ticket ticket : turn) {
-            if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
+            if (ticket.request() instanceof Request.Submit taken) {
+                ticket.answer(conclude(Action.of(taken.action().bytes())));
+            } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {
                 held.hold(ticket);
@@ -70,6 +72,17 @@ final class Reads {
             };
         } catch (RuntimeException e) {
             return failed(e);
+        }
+    }
+
+    /** For an action that was taken, and so must never be said to be refused. */
+    private Response conclude(Action action) {
+        try {
+            return finalWordOn(action)
+                    .orElseGet(() ->
+                            new Problem(Code.OUTCOME_UNKNOWN, "the action's key no longer speaks for its account"));
+        } catch (RuntimeException e) {
+            return new Problem(Code.OUTCOME_UNKNOWN, failed(e).detail());
         }
     }
 

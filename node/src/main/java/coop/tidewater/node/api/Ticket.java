@@ -17,6 +17,11 @@ record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
         return new Ticket(caller, tag, new Request.Submit(same.toItem()), arrivalNanos);
     }
 
+    /** Has {@link Reads} answer it in its connection's turn: a read that was held, or an action that can no longer be applied. */
+    void readAgain() {
+        caller.readAgain(this);
+    }
+
     void answer(Response response) {
         caller.answer(this, response);
     }

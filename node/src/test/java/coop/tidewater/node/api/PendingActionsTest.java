@@ -15,6 +15,7 @@ import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
@@ -131,6 +132,30 @@ class PendingActionsTest {
         assertThat(((ActionClosedException) failureOf(waiting)).standing()).isEqualTo(Standing.NUMBER_USED);
         assertThat(failureOf(client.submit(loser))).isInstanceOf(ActionClosedException.class);
         assertThat(node.settled.take()).isEqualTo(loser.toItem());
+    }
+
+    /** Finding that an action has no receipt reads the whole index, and a member can make losers for nothing. */
+    @Test
+    void nothingIsLookedUpForALoserWhoseClientHasGone() throws Exception {
+        Action winner = node.payment(0);
+        Action loser = Action.sign(node.network, 0, KEY, winner.number(), new Operation.Transfer(2, 1));
+        List<Thread> readersBefore = readerThreads();
+        try (RawClient rival = RawClient.from(0, 0, node.api.address())) {
+            rival.post(RawClient.batch(List.of(new Request.Submit(loser.toItem()))))
+                    .status();
+            node.submitted.take();
+            assertThat(rival.get("/pipelined").status()).as("hung up on").isZero();
+        }
+        node.order(List.of(winner));
+
+        assertThat(node.settled.take()).isEqualTo(loser.toItem());
+        assertThat(readerThreads()).as("they start with their first job").isSubsetOf(readersBefore);
+    }
+
+    private static List<Thread> readerThreads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("api-reader"))
+                .toList();
     }
 
     @Test

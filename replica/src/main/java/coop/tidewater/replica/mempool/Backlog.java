@@ -74,9 +74,16 @@ final class Backlog {
         return outgoing;
     }
 
+    /** One that still stands in its line is held until it leaves, since a member can have any number expire there. */
     void settled(Outgoing outgoing) {
-        IncomingAction action = outgoing.action;
-        window.settled(outgoing.isCharged ? action.cost() : 0);
+        outgoing.isSettled = true;
+        window.settled(outgoing.isCharged ? outgoing.action.cost() : 0);
+        if (outgoing.isCharged || !byAge.contains(outgoing)) {
+            release(outgoing.action);
+        }
+    }
+
+    private void release(IncomingAction action) {
         if (hold(action, -action.cost()) <= MODEST_BYTES) {
             coopsOfBulkSenders.remove(action.account());
         }
@@ -107,6 +114,9 @@ final class Backlog {
     Outgoing remove() {
         Outgoing next = leadOfAge < 0 ? lines.remove(pathOf(byAge.getFirst())) : lines.remove();
         byAge.remove(next);
+        if (next.isSettled) {
+            release(next.action);
+        }
         return next;
     }
 

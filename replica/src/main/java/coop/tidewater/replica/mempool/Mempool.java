@@ -134,7 +134,7 @@ public final class Mempool {
     public void settle(Item item) {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
-            outgoing.isSettled = true;
+
             backlog.settled(outgoing);
             uplink.answeredClient();
         }

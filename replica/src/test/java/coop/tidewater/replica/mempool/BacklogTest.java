@@ -65,6 +65,20 @@ class BacklogTest {
         assertThat(Collections.frequency(accountsOfNext(400), 1L)).isBetween(199, 202);
     }
 
+    @Test
+    void actionsThatExpireInTheirLineCountUntilTheyLeaveIt() {
+        for (int post = 0; post < 200; post++) {
+            backlog.settled(backlog.add(action(1, 0, POST_BYTES, false), nowMillis));
+        }
+        backlog.review(nowMillis, 0);
+        assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.OVER_SHARE);
+
+        while (!backlog.isEmpty()) {
+            backlog.remove();
+        }
+        assertThat(backlog.heldBytes()).isZero();
+    }
+
     private long refusedOf(int count, long account, boolean isRepeat) {
         return Stream.generate(() -> action(account, 0, PAYMENT_BYTES, isRepeat))
                 .limit(count)
