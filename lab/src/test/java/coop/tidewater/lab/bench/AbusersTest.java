@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Half of the members have devices, so all of it runs over TLS, and newcomers must find room too. */
+/** Half of the members have devices, so all of it runs over TLS, and newcomers must find room too. An abuser gets 12 s, as two cores need 5 for its thousand handshakes. */
+@Tag("long")
 class AbusersTest {
     @Test
     void everyAbuserDoesItsWorkAndNoNodeStops(@TempDir Path folder) throws IOException {
@@ -46,7 +48,7 @@ class AbusersTest {
                         .as("%s: %s", attack, achieved.get(attack))
                         .isPositive());
         assertThat(achieved.get("bad_signatures").has("actions_ordered")).isFalse();
-        long twoSecondsAtTheCap = 2 * 20_000_000 / Byte.SIZE;
-        assertThat(achieved.get("posts").get("bytes_sent").asLong()).isLessThan(twoSecondsAtTheCap * 3 / 2);
+        long twelveSecondsAtTheCap = 12 * 20_000_000 / Byte.SIZE;
+        assertThat(achieved.get("posts").get("bytes_sent").asLong()).isLessThan(twelveSecondsAtTheCap * 5 / 4);
     }
 }
