@@ -63,6 +63,10 @@ The bucket first seemed to make things worse (8,520 ms). The simulator was charg
 
 **Its price.** 250,000 a second is a guess about machines that now stands in the protocol: 2 million rows cannot take under 7.5 s. A batch that is put off is carried again.
 
+**On four real nodes,** once, at 724d227 and a load of about 30, half the members were paid in 5.6 s, and the others had a p99 of 721 ms:
+`./commons bench workloads/bulk-payroll.json --nodes 4 --wan --member-factor 0.5 --rate-factor 0.125 --time-factor 0.6 --state-gb 0.02 --node-heap-mb 3000`.
+None of this was run at 300 nodes.
+
 ## Exactly once
 
 `lab/pay-run`, on four real nodes: 1,000,000 rows to 25,000 members, the command killed twice and finished from another folder, two nodes killed and one paused.

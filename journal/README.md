@@ -70,6 +70,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [120](120-a-pay-run-is-a-range-of-numbers.md) A pay run is a range of numbers
 - [210](210-an-old-receipt-costs-one-page.md) An old receipt costs one page
 - [310](310-keys-approvals-and-sanctions.md) New keys, approvals, sanctions, and one state for each position
+- [312](312-many-payments-to-a-signature.md) Many payments to a signature
 - [320](320-quotas-in-the-ledger.md) Quotas: one memory budget, and allowances by kind of action
 - [321](321-used-numbers-in-pages.md) Used numbers move to pages
 - [322](322-a-network-with-full-quotas.md) A network with every memory budget spent
