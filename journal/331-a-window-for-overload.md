@@ -28,7 +28,15 @@ A flood gains at most that half.
 **One refusal in 256** told pay runs to slow down. Those few came back as repeats, which are refused while a line is late, and were the longest waits of all. Without it, a
 scaled `payroll` took 35.0 s instead of 32.8, and the others' p99 was 2.9 s instead of 2.8.
 
-**On real nodes the door's own work is the limit.** Four nodes of one core each, on a busy machine (`./commons bench workloads/overload.json --nodes 4 --node-cores 1 --rate-factor 0.15 --time-factor 0.5
---member-factor 0.1 --state-gb 0.02`, one run): nothing was given up, the longest wait was 16.5 s, and the last phases had their usual p99. But while 18,000 a second arrived only 4,500 were receipted, against
-10,400 afterwards. Every arrival has its signature checked and its read answered at once, however long it will then wait. Checking a signature only as its action leaves the backlog should mend most of that, and is not built:
-a forgery would then hold a place in its victim's share.
+**On real nodes the door took the processor.** Every arrival had its signature checked at once, however long it would then wait, so goodput was lowest just when most was offered. Checking only as an action leaves
+the backlog would let a forgery hold a place in its victim's share. Instead the checks run at low priority while any co-op's line is late, and the surplus waits unchecked in its connection's lane.
+
+Four nodes of one core each, offered 24,000 a second for 10 s, one run each on a busy machine: `./commons bench overload.json --nodes 4 --node-cores 1 --rate-factor 0.2 --time-factor 0.5 --member-factor 0.1 --state-gb 0.02`, without the last two phases.
+
+| Signatures are checked | Receipted a second, during / after | Longest wait, s | Retries |
+|---|---|---|---|
+| at once | 6,900 / 9,900 | 23.5 | 1.5 million |
+| at low priority while a line is late | 12,100 / 15,100 | 10.2 | 0.5 million |
+
+Always at low priority did as well under overload, but the compiler's threads then starved the checks after a cold start: p99 was 2.6 s instead of 0.8 (at `--rate-factor 0.15`). Goodput during the burst is still only 80% of what follows it,
+since every read is answered. The simulator does not have this priority.

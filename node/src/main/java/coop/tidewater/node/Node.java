@@ -102,7 +102,10 @@ public final class Node implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         int checkers = Math.max(1, cores - 1);
         // Threads of their own, so that clients do not queue behind events, and a flood of them cannot starve events.
-        Executor intake = threads.pool("intake", Math.max(1, cores / 2));
+        Executor prompt = threads.pool("intake", Math.max(1, cores / 2));
+        Executor patient = threads.humblePool("intake-late", Math.max(1, cores / 2));
+        // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
+        Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),

@@ -44,6 +44,9 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     private static final int REQUESTS_PER_TURN = 128;
 
+    /** Under overload a proxy's actions wait here, unchecked, and its reads must not have to wait behind them. */
+    private static final int ACTIONS_PER_READ = 8;
+
     private static final int MAX_BYTES_BEFORE_RECEIPTS = 512 << 10;
     private static final Problem SHED =
             new Problem(Problem.Code.OVERLOADED, "this connection asks for more than it can be sent");
@@ -180,7 +183,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     private boolean canProceed() {
         return (!batches.isEmpty() || (socket.unreadBytes() > 0 && !isLeaving))
-                && actions.size() + openReads < window
+                && actions.size() / ACTIONS_PER_READ + openReads < window
                 && !isCongested()
                 && !isHeld
                 && !isClosed;
