@@ -70,3 +70,6 @@ Every run kept P1 to P7, gave nothing up, and had nothing refused for quota. The
 - At 6,000 actions a second and 15 s for each abuser, `actions` gave p99 2,179 ms, all from its first three seconds.
 - With every member on a device, 100 actions a second, and 20 s of abuse against the busiest node alone, p99 was 684 ms under `connections`, 631 under `bad_signatures`, and
   **2,146 under `unread`**. So a newcomer, who has earned no rank at the door, fares worse than `abuse.json`'s long-lived connections show. Over TLS `connections` held only 6,882.
+
+**An open failure.** `AbusersTest` on two cores (256 MB heaps, TLS, every abuser for 12 s against node 0) once broke P6 and P7. After `connections` and `unread`, node 0's process
+lived on, but it proved no read for the two minutes that the check waits, and did not answer the last request for its metrics. The same workload passed when run once more to get a thread dump. The cause is not known.
