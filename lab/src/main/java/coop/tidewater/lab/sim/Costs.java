@@ -55,7 +55,7 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
     /** The optimising compiler, after a restart under load. */
     static final double COMPILING = 8e6;
 
-    private static final double GRAPH_PER_PARENT = 0.44;
+    private static final double GRAPH_PER_PARENT = 0.40;
     private static final double GRAPH_PER_ITEM = 1;
 
     /** The block's header and roots, and the node's own BLS share. */

@@ -22,7 +22,7 @@ record Noise(long scatterMicros, long restartMicros, double speedRatio, long wor
     /** A pause copies the young part of the graph, whose events have a row for each seat. */
     private static final long PAUSE_MICROS = Micros.ofMillis(10);
 
-    private static final long PAUSE_MICROS_PER_SEAT = 165;
+    private static final long PAUSE_MICROS_PER_SEAT = 147;
 
     double drawSlowness(RandomGenerator random) {
         return StrictMath.pow(speedRatio, random.nextDouble() - 0.5);
