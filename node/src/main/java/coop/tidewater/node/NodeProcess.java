@@ -5,6 +5,7 @@ import coop.tidewater.node.config.SetupException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.logging.Logger;
 
 /** A process that is one node. */
 public final class NodeProcess {
@@ -42,6 +43,7 @@ public final class NodeProcess {
         if (System.getProperty("java.util.logging.config.file") == null) {
             System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
         }
+        LogLimiter.install(Logger.getLogger(""), new SystemClock(0)::nowMillis);
         NodeConfig config = NodeConfig.read(configFile);
         var supervisor =
                 new Supervisor(config, isRestored, tap, config.dataFolder().toFile()::getUsableSpace);

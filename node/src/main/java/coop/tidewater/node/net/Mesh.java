@@ -3,7 +3,6 @@ package coop.tidewater.node.net;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
@@ -14,7 +13,6 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import io.netty.bootstrap.Bootstrap;
@@ -73,7 +71,6 @@ public final class Mesh implements AutoCloseable {
     private static final int FAREWELL_MILLIS = 5_000;
 
     private static final int COMPLAINT_INTERVAL_SECONDS = 10;
-    private static final int LINES_PER_SEAT = 4;
 
     /** Three milliseconds at 300 nodes, which get four messages in each. A small network's hops are too short to spare any. */
     private static final Duration GATHERING_PER_SEAT = Duration.ofNanos(10_000);
@@ -120,11 +117,9 @@ public final class Mesh implements AutoCloseable {
     private final Queue<Posting> postings = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Link> links = new HashMap<>();
     private final Strangers strangers = new Strangers();
-    private final TokenBucket logLines = new TokenBucket();
     private Roster roster;
     private volatile Map<PublicKey, Integer> idsByKey = Map.of();
-    private final long startNanos = System.nanoTime();
-    private long nextComplaintNanos = startNanos;
+    private long nextComplaintNanos = System.nanoTime();
 
     public Mesh(NodeConfig config, SigningKey key, Hash network, Roster roster, Listener listener) {
         this.config = config;
@@ -308,7 +303,7 @@ public final class Mesh implements AutoCloseable {
         bearings.countPeers(links.size());
         traffic.linksOpened.increment();
         dialer.succeeded(link.peer());
-        note("linked to node " + link.peer());
+        LOG.log(INFO, "linked to node " + link.peer());
         listener.connected(link.peer(), key);
     }
 
@@ -319,7 +314,7 @@ public final class Mesh implements AutoCloseable {
             return;
         }
         if (links.remove(link.peer(), link)) {
-            note("lost the link to node " + link.peer() + ": " + failure.getMessage());
+            LOG.log(INFO, "lost the link to node " + link.peer() + ": " + failure.getMessage());
             bearings.countPeers(links.size());
             listener.disconnected(link.peer());
             dialer.consider(link.peer());
@@ -338,13 +333,6 @@ public final class Mesh implements AutoCloseable {
             cause = cause.getCause();
         }
         return cause;
-    }
-
-    /** A peer can call and hang up without end. The log has room for every link to go and come back, and then a line a second. */
-    private void note(String news) {
-        if (logLines.take(1, NANOSECONDS.toMillis(System.nanoTime() - startNanos), 1, LINES_PER_SEAT * roster.size())) {
-            LOG.log(INFO, news);
-        }
     }
 
     /** Outsiders can cause these, so they must not be able to fill the disk with them. */

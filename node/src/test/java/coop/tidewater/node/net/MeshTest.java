@@ -36,9 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -202,26 +200,6 @@ class MeshTest {
                 caller.close();
             }
         }
-    }
-
-    @Test
-    void aPeerThatKeepsCallingDoesNotFillTheLog() throws Exception {
-        var lines = new AtomicInteger();
-        Logger log = Logger.getLogger(Mesh.class.getName());
-        log.setFilter(_ -> lines.incrementAndGet() > 0);
-        long startNanos = System.nanoTime();
-        try {
-            zero.start(both);
-            for (int call = 0; call < 30; call++) {
-                try (Socket _ = callAsOne(hello())) {
-                    assertThat(zero.next()).isEqualTo("linked 1");
-                }
-                assertThat(zero.next()).isEqualTo("lost 1");
-            }
-        } finally {
-            log.setFilter(null);
-        }
-        assertThat((double) lines.get()).isBetween(1.0, 12 + (System.nanoTime() - startNanos) / 1e9);
     }
 
     /** Each was asked for a block, and begins the longest that it may. Together they could fill any heap. */
