@@ -2,12 +2,12 @@
  * The Java library: sign, submit, fail over, verify. Start at {@link LedgerClient}.
  *
  * <pre>
- * A member           Member, AccountName, Reading, Statement
+ * A member           Member, AccountName, Reading, Statement, RunPayer
  * A whole network    LedgerClient, Attempts, Discovery, Patience, LedgerClock; failover/ decides whom to ask
  * One node           NodeClient, Connection, Call, Endpoint, NameLookup, Transport
  * What to believe    Verifier, Checks
- * Checking offline   ReceiptFile, EvidenceFile, Lineage
- * Failures           LedgerException, ActionClosedException, StaleAnswerException, OutdatedException
+ * Checking offline   ReceiptFile, EvidenceFile, RosterChain
+ * Failures           LedgerException, ActionClosedException, StaleAnswerException, OutdatedException, RunRefusedException
  * </pre>
  */
 package coop.tidewater.client;

@@ -3,9 +3,9 @@
  *
  * <pre>
  * The process       NodeProcess, Supervisor, Recovery, Warmup, Threads, Niceness; config/ is its files
- * Into the replica  ReplicaLoop, ReplicaHost; net/ is the links to peers, and api/ those to clients
- * Out of it         RealEffects, Applier, SignaturePool, KeySigner, SystemClock; log/ is the event log
- * Watching          Metrics, ThreadTimes, Strain, Tap
+ * Into the replica  ReplicaLoop, ReplicaHost, SystemClock, SteppedClock; net/ is the links to peers, and api/ those to clients
+ * Out of it         RealEffects, Applier, SignaturePool, SpotChecker, KeySigner; log/ is the event log
+ * Watching          Metrics, QuotaMetrics, StageMetrics, ThreadTimes, Strain, Tap
  * </pre>
  */
 package coop.tidewater.node;

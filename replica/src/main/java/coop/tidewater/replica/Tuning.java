@@ -1,9 +1,10 @@
 package coop.tidewater.replica;
 
 /**
- * Every duration, share and size that steers the replica, each with its reason. Nodes may differ in all of them and still
- * agree: a wrong value costs time or memory, never a right answer. What depends on the roster's size is in {@code Pace}, the
- * penalties are in {@code Offence}, and what every node must have alike is in {@code wire}.
+ * The durations, shares and sizes that steer the replica, each with its reason. Nodes may differ in all of them and still
+ * agree: a wrong value costs time or memory, never a right answer. What depends on the roster's size is in {@code Pace}, what
+ * follows the processor in {@code Tempo}, the penalties in {@code Offence}, and what every node must have alike
+ * in {@code wire}.
  */
 public final class Tuning {
     // The time scales. Most timers are one of these.

@@ -1,13 +1,13 @@
 /**
  * The protocol between nodes, as one state machine with no I/O, threads or locks. Start at {@link Replica}, which takes the inputs,
- * and {@link Effects}, which is all that it asks of the world. {@link Tuning} has the durations and shares. Each package uses only those
- * above it.
+ * and {@link Effects}, which is all that it asks of the world. {@link Tuning} has the durations and shares. {@link Epoch} ties
+ * dag/, verify/ and create/ to one roster, and {@link Restorer} brings snapshots to the ledger. Each package uses only those above it.
  *
  * <pre>
  * wire/      what nodes say to each other
  * host/      what a replica is given, and what it reports
  * peers/     what is known of the peers: one Reputation, one LinkEstimate, one SendQueue
- * fetch/     one Fetcher, for events, blocks, chunks and changes of epoch
+ * fetch/     Fetcher, for events, blocks, chunks and changes of epoch
  * mempool/   clients' actions: admission, fair queueing and forwarding, until they are settled
  * certify/   rounds: ordered, then applied, then certified
  * sync/      blocks and snapshots, for a node that is behind

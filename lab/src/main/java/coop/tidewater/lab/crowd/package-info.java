@@ -3,7 +3,7 @@
  * own {@link Timers}, {@link NodeApi} and {@link ActionSigner}. Start at {@link Clients}.
  *
  * <pre>
- * What is played    Stage, Cast, Share, CastFounding, Variation, ClientKind, ClientOption
+ * What is played    Stage, Cast, Share, CastFounding, FullQuotas, Variation, ClientKind, ClientOption
  * What falls due    Arrivals, Cue
  * The clients       Crowd, PayRun, SinglePayments, Window, BulkPayments, Probe, KeptConnections
  * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover

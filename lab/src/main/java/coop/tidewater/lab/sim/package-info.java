@@ -8,9 +8,9 @@
  * The world      World, Interventions, InitialState, SimulatedClients, DeviceConnections, StandInActionSigner, PlannedHealth, Operators; net/ and time/
  * One node       Machine, SimulatedNode, SimulatedApi, LogThread, StandInSigner, EventChecks; store/
  *   its time     Costs, Noise, SignatureThreads, LedgerThread; cpu/
- * Liars          SimulatedInsider, Twins, LyingSyncServer
- * The checks     SafetyMonitor, QuorumMonitor, SendMonitor, WatchedSigner, FinalAudit
- * The report     RunRecorder, Recoveries, RarePath, Result, SweepSummary, RunReport, Counts, SimJson
+ * Liars          SimulatedInsider, Twins, LyingSyncServer, HostileMembers
+ * The checks     SafetyMonitor, QuorumMonitor, SendMonitor, WatchedSigner, OldDiskEvidence, FinalAudit
+ * The report     RunRecorder, Recoveries, RarePath, GiveUpReason, Result, SweepSummary, RunReport, Counts, SimJson
  * </pre>
  */
 package coop.tidewater.lab.sim;

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The checks that an action passes, on the signature pool, before the {@link PendingActions} takes it. */
+/** The checks that an action passes, on the intake threads, before the {@link PendingActions} takes it. */
 final class ActionValidator {
     /** For a signer that has no account, whose action goes no further. */
     private static final Affiliation NONE = new Affiliation(0, 1);

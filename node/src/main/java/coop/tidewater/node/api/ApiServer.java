@@ -46,8 +46,8 @@ import java.util.function.ToLongFunction;
  * A node's door to its clients; docs/PROTOCOL.md describes it from the outside.
  *
  * <p>A {@link Caller} reads its {@link ClientSocket} when the I/O thread's {@link FairScheduler} gives it a turn. An action
- * then comes through the {@link Router} or a {@link WebSocket}, waits in a {@link Lane} for a turn on the signature pool, is
- * checked by the {@link ActionValidator}, and lies on the {@link PendingActions} until its block is certified. Its receipt goes back through
+ * then comes through the {@link Router} or a {@link WebSocket}, waits in a {@link Lane} for a turn on the intake threads, is
+ * checked by the {@link ActionValidator}, and waits in {@link PendingActions} until its block is certified. Its receipt goes back through
  * the caller to a {@link Responder}. A read takes another lane, to {@link Reads}.
  */
 public final class ApiServer implements AutoCloseable {

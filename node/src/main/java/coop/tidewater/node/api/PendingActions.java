@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
- * The actions that this node has taken, and the clients who wait for their receipts. One thread changes it.
+ * The actions that this node has taken, and the clients who wait for their receipts. One thread, the desk's, changes it.
  *
  * <p>Once the host has an action, its clients are never told "refused" unless the host itself gives it back: they get a
  * receipt, a proof that there can be none, or "outcome unknown".

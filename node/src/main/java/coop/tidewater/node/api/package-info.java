@@ -6,9 +6,9 @@
  * Fair shares   Source, FairScheduler, ClientUplink, ConnectionLimiter, Holdings
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions       ActionValidator, PendingActions
- * Reads         Reads, HeldReads, Pages
+ * Reads         Reads, HeldReads, OldBlocks, Pages, PageBundle
  * Onlookers     ExplorerApi, StatementPage, Feed, GraphPicture, OpenBlock
- * Formats       Responder, Http, Target, WholeRequests, Chunks, Json, JsonRecords, JsonRequests
+ * Formats       Responder, Http, Target, WholeRequests, FewHeaders, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */
 package coop.tidewater.node.api;

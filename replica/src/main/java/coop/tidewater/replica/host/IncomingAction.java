@@ -7,7 +7,7 @@ import coop.tidewater.protocol.event.Item;
  *
  * @param payments how many it makes in bulk
  * @param coopWeight the co-op's part of the network's capacity, against that of the others
- * @param isRepeat the client says that other nodes may have it too, so it goes to a {@code Rendezvous}
+ * @param isRepeat the client says that other nodes may have it too, so all hand it to one forwardee
  */
 public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat) {
     /** What an action takes beside its own bytes: in memory while it waits, and as the work of checking and applying it. */

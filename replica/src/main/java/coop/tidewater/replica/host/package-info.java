@@ -1,0 +1,11 @@
+/**
+ * What a replica is given, and what it reports. Unlike the packages that do the work, this one is open to the node and the simulator.
+ *
+ * <pre>
+ * At the start       Start, ReplicaSettings, Pace, ReplayLimit, Clock, Signer
+ * Clients' actions   IncomingAction, AdmissionPolicy, Submission
+ * Reports            Progress, Counters, GraphSnapshot, StageTimer
+ * Shared tools       Durability, SignatureChecks, Tempo, FairQueue, FairShare, TokenBucket
+ * </pre>
+ */
+package coop.tidewater.replica.host;
