@@ -192,11 +192,7 @@ class SnapshotTest {
         advance(donor, history.blocks());
         var moments = new ArrayList<MemoryStore>();
         MemoryStore store = history.town.founded.copy();
-        Executor copyingAfterEachStep = step -> {
-            step.run();
-            moments.add(store.copy());
-        };
-        Ledger ledger = Ledger.open(genesis, store, copyingAfterEachStep, OFTEN);
+        Ledger ledger = openNoting(store, moments);
         advance(ledger, 12);
         Anchor own = ledger.certified();
         Anchor snapshot = donor.snapshots().getFirst();
@@ -213,6 +209,42 @@ class SnapshotTest {
                         .map(restarted -> restarted.read(new Query.OfAccount(1)).anchor()))
                 .containsOnly(own, snapshot);
         store.scan(Table.STAGED_PIECES, left -> assertThat(left.size()).isZero());
+    }
+
+    /** What was staged for the first snapshot lies in the places of the second's chunks. */
+    @Test
+    void powerMayBeLostAgainWhileItRestartsAndTheSnapshotMayHaveBeenReplaced() {
+        advance(donor, 100);
+        Anchor first = donor.snapshots().getFirst();
+        advance(donor, 110);
+        var moments = new ArrayList<MemoryStore>();
+        Ledger ledger = openNoting(history.town.founded.copy(), moments);
+        advance(ledger, 12);
+        moments.clear();
+
+        ledger.restore(first, List.of());
+        IntStream.range(0, 3).forEach(_ -> deliver(ledger, nextWanted(ledger)));
+        restoreHotState(ledger);
+        var laterMoments = new ArrayList<MemoryStore>();
+        moments.forEach(moment -> openNoting(moment, laterMoments));
+
+        assertThat(laterMoments).hasSizeGreaterThan(moments.size());
+        advance(donor, history.blocks());
+        for (MemoryStore moment : laterMoments) {
+            Ledger restarted = open(moment);
+            fetchAll(restarted);
+            advance(restarted, history.blocks());
+            assertHoldsEverything(restarted);
+        }
+    }
+
+    /** Keeps a copy of the store as it is after each step of the disk's. */
+    private Ledger openNoting(MemoryStore store, List<MemoryStore> moments) {
+        Executor copyingAfterEachStep = step -> {
+            step.run();
+            moments.add(store.copy());
+        };
+        return Ledger.open(genesis, store, copyingAfterEachStep, OFTEN);
     }
 
     @ParameterizedTest
