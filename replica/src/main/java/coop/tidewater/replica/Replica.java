@@ -102,7 +102,7 @@ public final class Replica {
         blockSync = new BlockSync(certifier, settings, peers, sendQueue, clock, counters);
         snapshotSync = new SnapshotSync(settings, peers, effects, counters, certifier, signatures, sendQueue, clock);
         chunks = new ChunkFetcher(peers, sendQueue, effects, clock, counters);
-        syncServer = new SyncServer(effects, sendQueue);
+        syncServer = new SyncServer(effects, sendQueue, clock);
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
         epoch = beginEpoch(false);

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Draws who lies in a random run and how, and how its roster changes. Liars stay below a third of every roster. */
-record RandomLies(Dice dice, int nodes, long endMicros) {
+record RandomLies(Dice dice, int nodes, long endMicros, boolean timesWitnesses) {
     private static final int MAX_LIES = 4;
     private static final int MAX_CHANGES = 3;
 
@@ -80,7 +80,8 @@ record RandomLies(Dice dice, int nodes, long endMicros) {
         boolean toAll = dice.chance(0.5);
         int burst = dice.oneOf(1, 2, 8);
         int beats = dice.from(1, 10);
-        return switch (dice.from(0, 21)) {
+        int kind = dice.from(0, timesWitnesses ? 21 : 19);
+        return switch (kind == 19 && !timesWitnesses ? 21 : kind) {
             case 0, 1 -> SimFault.Lie.of(new Fault.Fork(dice.from(2, nodes - 1)), gang);
             case 2, 3 -> SimFault.Lie.of(new Fault.ForkBomb(), gang);
             case 4 -> SimFault.Lie.of(new Fault.Withhold(), gang);

@@ -45,7 +45,7 @@ final class RandomPlan {
         return new RandomPlan(seed, size).draw(seed, true);
     }
 
-    /** Without {@link RandomHardships}. */
+    /** As plans were drawn before there were {@link RandomHardships} and timed witnesses, for the seeds that failed then. */
     static Plan basic(long seed) {
         return new RandomPlan(seed, OptionalInt.empty()).draw(seed, false);
     }
@@ -63,14 +63,14 @@ final class RandomPlan {
                 dice.from(1, 4),
                 seconds,
                 Math.round(dice.scale(1, 100))));
-        Pace pace = pace();
+        Pace pace = pace(isHard);
         Topology topology = topology();
         long startMicros = Micros.ofMillis(dice.from(0, 3_000));
         long endMicros = startMicros + Micros.ofSeconds(seconds);
         var faultWindows = new ArrayList<>(new RandomFaults(dice, nodes, topology, endMicros).draw());
         boolean losesDisks = dice.chance(0.4);
         // Dice of their own, so that a new kind of lie leaves the rest of each seed's plan as it was.
-        var lies = new RandomLies(new Dice(new SplittableRandom(~seed).split()), nodes, endMicros);
+        var lies = new RandomLies(new Dice(new SplittableRandom(~seed).split()), nodes, endMicros, isHard);
         var hardships =
                 new RandomHardships(new Dice(new SplittableRandom(seed << 32).split()), isHard, nodes, endMicros);
         List<Integer> liars;
@@ -114,15 +114,20 @@ final class RandomPlan {
     }
 
     /** Few parents make for split votes, and a narrow uplink for batches. */
-    private Pace pace() {
+    private Pace pace(boolean isHard) {
         long uplink = dice.chance(0.3)
                 ? Math.round(nodes * dice.scale(20_000, 200_000))
                 : Pace.TARGET_UPLINK_BYTES_PER_SECOND;
 
         Pace wide = Pace.standard(nodes);
         int eventMillis = (int) (wide.eventMillis() * dice.scale(nodes <= 13 ? 1 : 2, 4));
+        int maxOtherParents = dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents();
+        if (!isHard) {
+            // A setting that is gone. Without its draw, all that follows would be drawn otherwise.
+            var _ = dice.oneOf(0, 1);
+        }
         return new Pace(
-                dice.chance(0.4) && nodes <= 13 ? dice.from(1, 3) : wide.maxOtherParents(),
+                maxOtherParents,
                 eventMillis,
                 wide.heartbeatMillis(),
                 dice.oneOf(5, wide.pullDelayMillis(), 200),

@@ -6,73 +6,81 @@ import coop.tidewater.replica.host.Counters.Mark;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
-/** Seeds that once failed. A seed's plan stays the same, though its run changes with the code. */
+/**
+ * Seeds that once failed. A seed's run changes with the code, and may no longer meet its bug. Its plan must stay the same,
+ * and one draw more or less would change all of it. So each test names when one of its faults comes.
+ */
 class FailedSeedsTest {
-    private static void passes(long seed) {
-        assertThat(Simulation.run(RandomPlan.basic(seed), 1).violations()).isEmpty();
+    private static Result passes(long seed, String window) {
+        return passes(RandomPlan.basic(seed), window);
     }
 
-    private static void passesWithHardships(long seed) {
-        assertThat(Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1).violations())
-                .isEmpty();
+    private static void passesWithHardships(long seed, String window) {
+        passes(RandomPlan.of(seed, OptionalInt.empty()), window);
+    }
+
+    private static Result passes(Plan plan, String window) {
+        assertThat(plan.toString().replace(',', '.')).as("the plan that failed").contains(window);
+        Result result = Simulation.run(plan, 1);
+        assertThat(result.violations()).isEmpty();
+        return result;
     }
 
     @Test
     void seed87OnlyAForkerIsKnownToNeedAnAncestorOfHonestEvents() {
-        passesWithHardships(87);
+        passesWithHardships(87, "4.595 s to 10.118 s");
     }
 
     @Test
     void seed1582AnEventIsServedAfterItsEpochHasEnded() {
-        passesWithHardships(1_582);
+        passesWithHardships(1_582, "12.970 s to 14.192 s");
     }
 
     @Test
     void seed100049AProposalLapsesBecauseTheClocksJump() {
-        passes(100_049);
+        passes(100_049, "6.390 s to 6.790 s");
     }
 
     @Test
     void seed100750AFloodOfPullsFillsAThinUplink() {
-        passes(100_750);
+        passes(100_750, "4.741 s to 14.452 s");
     }
 
     @Test
     void seed107580AFloodOfBatchesFillsAThinDownlink() {
-        passes(107_580);
+        passes(107_580, "2.178 s to 14.079 s");
     }
 
     @Test
     void seed1005433AllLoseAnEventWithTheirPowerAndItsCreatorGetsAnOldDisk() {
-        passes(1_005_433);
+        passes(1_005_433, "4.018 s to 5.148 s");
     }
 
     @Test
     void seed1006221ATwinOutlivesItsOriginalAndCompletesASupermajority() {
-        passes(1_006_221);
+        passes(1_006_221, "2.405 s to 7.764 s");
     }
 
     @Test
     void seed1021062TheOnlyPeerWithANodesNewerEventsLosesThemWithItsPower() {
-        passes(1_021_062);
+        passes(1_021_062, "11.292 s to 11.589 s");
     }
 
     @Test
     void seed1080176TwoNodesBehindTheirGatesNameOnlyEachOther() {
-        passes(1_080_176);
+        passes(1_080_176, "3.241 s to 3.258 s");
     }
 
     /** It ran out of memory, with 3.3 million answers queued. */
     @Test
     void seed4010824AFloodOfPullsFillsEveryUplink() {
-        Result result = Simulation.run(RandomPlan.basic(4_010_824), 1);
+        Result result = passes(4_010_824, "3.449 s to 9.037 s");
 
-        assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.EVENTS_SERVED)).isLessThan(500_000);
     }
 
     @Test
     void seed6037590InAStallTheOnlyKnownHolderHasDroppedTheEvents() {
-        passes(6_037_590);
+        passes(6_037_590, "24.546 s to 24.565 s");
     }
 }

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when to skip the missed blocks for a snapshot, and for which.
  *
- * <p>A restoration gives up the present state, so it begins only for a block that is certified and that more peers offer
- * than can be lying. One of them is honest and has that state, so liars can neither lead a node to a snapshot that
- * nobody serves, nor get all the honest nodes to give up theirs.
+ * <p>A node takes no blocks or events during a restoration, so one begins only for a block that is certified and that more
+ * peers offer than can be lying. One of them is honest and has that state, so liars cannot lead a node to a snapshot that
+ * nobody serves.
  */
 public final class SnapshotSync {
 

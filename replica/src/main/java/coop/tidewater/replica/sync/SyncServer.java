@@ -1,8 +1,10 @@
 package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.CHUNKS_PER_PEER;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
@@ -11,29 +13,45 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the peers that are catching up. They take turns, and the next answer is read only when the last has left. */
 public final class SyncServer {
-    private final Effects effects;
-    private final SendQueue sendQueue;
-    private final SequencedMap<Integer, Queue<Message.Request>> turns = new LinkedHashMap<>();
-    private boolean isReading;
+    private record Waiting(Message.Request request, long sinceMillis) {}
 
-    public SyncServer(Effects effects, SendQueue sendQueue) {
+    private record Answering(int peer, Message.Request request) {}
+
+    private final Effects effects;
+    private final Clock clock;
+    private final SendQueue sendQueue;
+    private final SequencedMap<Integer, Queue<Waiting>> turns = new LinkedHashMap<>();
+    private boolean isReading;
+    private @Nullable Answering answering;
+
+    public SyncServer(Effects effects, SendQueue sendQueue, Clock clock) {
+        this.clock = clock;
         this.effects = effects;
         this.sendQueue = sendQueue;
     }
 
-    /** What is more than an honest peer asks at once is dropped. */
+    /**
+     * A peer that is kept waiting asks again, and asks others. Behind a thin link it would be sent ever more that it no longer
+     * needs. So a request replaces its repeats and all that the peer has given up on. More than an honest peer asks at once is dropped.
+     */
     public void receive(int peer, Message.Request request) {
-        Queue<Message.Request> waiting = turns.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+        if (new Answering(peer, request).equals(answering)) {
+            return;
+        }
+        Queue<Waiting> waiting = turns.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+        waiting.removeIf(older -> older.request.equals(request) || clock.nowMillis() - older.sinceMillis > STALL_MILLIS);
         if (waiting.size() < 2 * CHUNKS_PER_PEER) {
-            waiting.add(request);
+            waiting.add(new Waiting(request, clock.nowMillis()));
         }
     }
 
     public void disconnected(int peer) {
         turns.remove(peer);
+        answering = answering != null && answering.peer == peer ? null : answering;
     }
 
     public void served(int peer, Message.Answer answer) {
@@ -42,10 +60,15 @@ public final class SyncServer {
     }
 
     public void tick() {
-        if (!isReading && !turns.isEmpty() && sendQueue.waitingBytes(Lane.SYNC) == 0) {
-            Map.Entry<Integer, Queue<Message.Request>> turn = turns.pollFirstEntry();
+        if (isReading || sendQueue.waitingBytes(Lane.SYNC) > 0) {
+            return;
+        }
+        answering = null;
+        if (!turns.isEmpty()) {
+            Map.Entry<Integer, Queue<Waiting>> turn = turns.pollFirstEntry();
             isReading = true;
-            effects.serve(turn.getKey(), turn.getValue().remove());
+            answering = new Answering(turn.getKey(), turn.getValue().remove().request);
+            effects.serve(answering.peer, answering.request);
             if (!turn.getValue().isEmpty()) {
                 turns.putLast(turn.getKey(), turn.getValue());
             }

@@ -213,7 +213,7 @@ public sealed interface Message
         }
     }
 
-    /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty. */
+    /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty, unless a later one replaces it. */
     sealed interface Request extends Message {
         /** It reads the disk, so the replica leaves this to {@link Effects#serve}. */
         Answer answerFrom(Donor ledger);
