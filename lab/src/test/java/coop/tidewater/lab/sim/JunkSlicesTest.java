@@ -38,7 +38,7 @@ class JunkSlicesTest {
         assertThat(lagBlocks).as("it caught up while they still lied").isLessThan(3);
     }
 
-    /** Once asked, it sends a slice of junk with every other message. */
+    /** Once asked, it sends two slices of junk with every other message. */
     private static Middleman neverEnds() {
         var wasAsked = new AtomicBoolean();
         return new Middleman() {
@@ -50,7 +50,9 @@ class JunkSlicesTest {
                 }
                 links.pass(peer, message);
                 if (peer == RETURNER && wasAsked.get()) {
-                    links.pass(peer, new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]));
+                    var junk = new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]);
+                    links.pass(peer, junk);
+                    links.pass(peer, junk);
                 }
             }
         };

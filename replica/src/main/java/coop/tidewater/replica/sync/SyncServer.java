@@ -43,7 +43,8 @@ public final class SyncServer {
             return;
         }
         Queue<Waiting> waiting = turns.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-        waiting.removeIf(older -> older.request.equals(request) || clock.nowMillis() - older.sinceMillis > STALL_MILLIS);
+        waiting.removeIf(
+                older -> older.request.equals(request) || clock.nowMillis() - older.sinceMillis > STALL_MILLIS);
         if (waiting.size() < 2 * CHUNKS_PER_PEER) {
             waiting.add(new Waiting(request, clock.nowMillis()));
         }
