@@ -66,10 +66,15 @@ final class ConnectionLimiter {
     }
 
     void holds(Caller caller, long bytes) {
-        memory.set(caller, caller.source().path(), bytes);
+        if (!caller.isClosed()) {
+            memory.set(caller, caller.source().path(), bytes);
+        }
         while (memory.total() > maxBytes) {
             metrics.tookRoom("memory");
-            memory.largest().close();
+            // Taken off here too, so that the loop ends whatever state the connection is in.
+            Caller largest = memory.largest();
+            memory.remove(largest);
+            largest.close();
         }
         report();
     }

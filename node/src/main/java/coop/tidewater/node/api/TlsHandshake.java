@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -27,27 +28,31 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(RECORD_BYTES));
 
+    /** An honest flight has a handful of records. */
+    private static final int MAX_STEPS = 64;
+
     private enum State {
         GOING_ON,
         FINISHED,
         FAILED
     }
 
-    private record Step(byte[] reply, State state) {}
+    private record Step(@Nullable SSLEngine engine, byte[] reply, State state) {}
 
     private final Caller caller;
     private final FairScheduler scheduler;
     private final SslContext tls;
 
-    /** Made only when there is something to read, so that a silent connection costs none. */
-    private @Nullable SSLEngine engine;
+    /**
+     * Made only when there is something to read, so that a silent connection costs none. The pool takes it out while it works,
+     * and no lock is held: the I/O thread must never wait for a thread of low priority.
+     */
+    private final AtomicReference<@Nullable SSLEngine> resting = new AtomicReference<>();
 
     private ByteBuffer received = ByteBuffer.allocate(0);
 
     /** The engine may notice that the handshake is over only as it decrypts what follows. */
     private final ByteArrayOutputStream firstRequest = new ByteArrayOutputStream(0);
-
-    private boolean isOver;
 
     TlsHandshake(Caller caller, FairScheduler scheduler, SslContext tls) {
         this.caller = caller;
@@ -68,22 +73,24 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     }
 
     /** On the pool. */
-    private synchronized Step advance(ChannelHandlerContext context) {
+    private Step advance(ChannelHandlerContext context) {
         var reply = new ByteArrayOutputStream();
+        SSLEngine engine = resting.getAndSet(null);
         try {
-            if (engine == null && !isOver) {
+            if (engine == null) {
                 engine = tls.newEngine(context.alloc());
                 engine.beginHandshake();
             }
-            State state = engine == null ? State.FAILED : drive(engine, reply);
-            return new Step(reply.toByteArray(), state);
+            State state = drive(engine, reply);
+            return new Step(engine, reply.toByteArray(), state);
         } catch (SSLException | RuntimeException notTls) {
-            return new Step(new byte[0], State.FAILED);
+            return new Step(engine, new byte[0], State.FAILED);
         }
     }
 
     private State drive(SSLEngine session, ByteArrayOutputStream reply) throws SSLException {
-        for (HandshakeStatus status = session.getHandshakeStatus(); ; ) {
+        HandshakeStatus status = session.getHandshakeStatus();
+        for (int step = 0; step < MAX_STEPS; step++) {
             if (status == HandshakeStatus.FINISHED || status == HandshakeStatus.NOT_HANDSHAKING) {
                 return State.FINISHED;
             }
@@ -109,10 +116,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
             (isWrap ? reply : firstRequest).writeBytes(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(out.flip())));
             status = result.getHandshakeStatus();
         }
+        return State.FAILED;
     }
 
-    private synchronized void conclude(ChannelHandlerContext context, Step step) {
-        if (step.state() == State.FAILED || engine == null) {
+    private void conclude(ChannelHandlerContext context, Step step) {
+        SSLEngine engine = step.engine();
+        if (step.state() == State.FAILED || engine == null || caller.isClosed()) {
+            ReferenceCountUtil.release(engine);
             caller.close();
             return;
         }
@@ -120,10 +130,11 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
             context.writeAndFlush(Unpooled.wrappedBuffer(step.reply()));
         }
         caller.hold(false);
-        if (step.state() == State.FINISHED) {
+        if (step.state() == State.GOING_ON) {
+            resting.set(engine);
+        } else {
             var handler = new SslHandler(engine);
             handler.setHandshakeTimeoutMillis(0);
-            engine = null;
             context.pipeline().addAfter(context.name(), null, handler);
             context.pipeline().context(handler).fireChannelRead(Unpooled.wrappedBuffer(firstRequest.toByteArray()));
             context.fireChannelRead(Unpooled.wrappedBuffer(received));
@@ -132,9 +143,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public synchronized void handlerRemoved(ChannelHandlerContext context) {
-        isOver = true;
-        ReferenceCountUtil.release(engine);
-        engine = null;
+    public void handlerRemoved(ChannelHandlerContext context) {
+        ReferenceCountUtil.release(resting.getAndSet(null));
     }
 }
