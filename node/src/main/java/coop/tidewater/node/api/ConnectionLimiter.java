@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -47,13 +48,24 @@ final class ConnectionLimiter {
             oldest.leave();
         }
         if (leaving.size() > maxLeaving) {
-            // A read can be asked again at no cost. Whoever waits for a receipt is never cut off for a newcomer.
+            // A read can be asked again at no cost. Whoever waits for a receipt is cut off only as part of a hoard.
             leaving.stream()
                     .filter(caller -> !caller.awaitsReceipt())
                     .findFirst()
+                    .or(() -> oldestLeavingOfHoarderOtherThan(newcomer))
                     .orElse(newcomer)
                     .close();
         }
+    }
+
+    /** Anyone can seem to wait for a receipt: a forgery looks like an action until its turn to be checked. */
+    private Optional<Caller> oldestLeavingOfHoarderOtherThan(Caller newcomer) {
+        Source hoarder = (staying.total() > 0 ? staying.largest() : newcomer).source();
+        return hoarder.sharesPrefixWith(newcomer.source())
+                ? Optional.empty()
+                : leaving.stream()
+                        .filter(caller -> hoarder.sharesPrefixWith(caller.source()))
+                        .findFirst();
     }
 
     /** Of equals, the connection that has been idle longest is the first to go. */

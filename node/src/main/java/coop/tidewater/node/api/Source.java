@@ -96,6 +96,10 @@ final class Source {
         return earnings.rank();
     }
 
+    boolean sharesPrefixWith(Source other) {
+        return prefix.equals(other.prefix);
+    }
+
     void earned(int receiptCount) {
         earnings.add(receiptCount);
         home.earnings.add(receiptCount);

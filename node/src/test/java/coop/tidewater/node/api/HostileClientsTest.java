@@ -180,6 +180,21 @@ class HostileClientsTest {
     }
 
     @Test
+    void connectionsWhoseForgeriesWaitToBeCheckedKeepNobodyElseOut() throws Exception {
+        node.signatures = _ -> {};
+        Action forged = Action.create(
+                node.network, 0, KEY.publicKey(), 0, 0, new Operation.Transfer(1, 1), _ -> KEY.sign(new byte[1]));
+        byte[] batch = RawClient.batch(List.of(new Request.Submit(forged.toItem())));
+        for (int client = 0; client < ScriptedNode.CONNECTIONS; client++) {
+            hostile(0).post(batch).status();
+        }
+
+        for (int prefix = 1; prefix < 10; prefix++) {
+            assertThat(hostile(prefix).get("/v1/status").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void onlookersFromOneAddressKeepNobodyElseFromStatementsOrFeeds() throws Exception {
         for (int block = 0; block < 50; block++) {
             node.order(Stream.generate(() -> node.payment(0)).limit(20).toList());
