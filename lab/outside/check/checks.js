@@ -1,12 +1,18 @@
 // One generator for each row of docs/PROMISES.md. It yields whatever in a History breaks that promise.
 import { isDeepStrictEqual } from 'node:util';
-import { isSignedBy } from '../protocol/actions.js';
-import { isUsed } from '../protocol/proofs.js';
+import { isSignedBy, paymentId } from '../protocol/actions.js';
+import { BATCH_ROWS, isUsed } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
 import { Model } from './model.js';
 
-const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
+const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
 const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
+
+/** An account's smallest quota, that for failures: docs/QUOTAS.md. The rules allow an overdraft of as much again. */
+const FAILURES = { bytes: 2 ** 20, refillPerMilli: 2 ** 15 / 3_600_000 };
+/** The ledger refills by whole seconds and whole bytes. */
+const ROUNDING_BYTES = 256;
+const LONGEST_ACTION_BYTES = 17_000;
 
 export const checks = {
   *'P1 a receipt is kept'(history) {
@@ -63,6 +69,21 @@ export const checks = {
       const number = `number ${action.number} of account ${action.signer}`;
       if (positions.has(number)) yield { number, positions: [positions.get(number), position] };
       positions.set(number, position);
+    }
+  },
+
+  *'P3 each row of a run is paid once'(history) {
+    const positions = new Map();
+    for (const { action, payments } of history.order) {
+      for (const [place, { position }] of payments.entries()) {
+        const row = `row ${action.operation.index * BATCH_ROWS + place} of "${action.operation.name}" by account ${action.signer}`;
+        if (positions.has(row)) yield { row, positions: [positions.get(row), position] };
+        positions.set(row, position);
+      }
+    }
+    for (const { payer, name, rows } of history.all('last').length > 0 ? history.all('runPaid') : []) {
+      const row = rows.findIndex((fields, row) => !history.placeOf.has(paymentId(payer, name, row, ...fields)));
+      if (row >= 0) yield { unpaid: row, payer, name };
     }
   },
 
@@ -128,7 +149,6 @@ export const checks = {
     yield* history.all('expected').filter(({ isMet }) => !isMet);
     yield* history.honest('status').filter(({ phase }) => phase === 'halted');
     yield* history.honest('halted');
-    yield* history.honest('died');
     yield* history.all('brokenOff');
   },
 
@@ -140,11 +160,39 @@ export const checks = {
   },
 
   *'P6 no honest node is accused'(history) {
-    for (const { hash, accused } of history.all('block')) {
+    for (const { hash, accused, ruledAgainst } of history.all('block')) {
       const { height, seats, time, at } = history.headers.get(hash);
-      for (const node of accused.map((creator) => seats[creator])) {
+      for (const node of new Set([...accused.map((creator) => seats[creator]), ...ruledAgainst])) {
         if (!history.wasLying({ node, at }) && !history.wasLying({ node, at: time })) yield { accused: node, height };
       }
+    }
+  },
+
+  *'P7 no node exits'(history) {
+    yield* history.honest('died');
+    yield* history.honest('outOfMemory');
+  },
+
+  *'P7 a flood stops at its quota'(history) {
+    const spent = new Map();
+    for (const { action, encoded, position, block } of history.order.filter(({ verdict }) => verdict !== 0)) {
+      const before = spent.get(action.signer) ?? { bytes: 0, time: 0 };
+      const bytes = Math.max(0, before.bytes - (block.time - before.time) * FAILURES.refillPerMilli) + encoded.length;
+      spent.set(action.signer, { bytes, time: block.time });
+      if (bytes > 2 * FAILURES.bytes + ROUNDING_BYTES) yield { account: action.signer, position, bytes };
+    }
+  },
+
+  *'P7 nobody else is shut out'(history) {
+    const spent = new Map();
+    for (const { action, encoded } of history.order) spent.set(action.signer, (spent.get(action.signer) ?? 0) + encoded.length);
+    const everFrozen = history.order.map(({ action }) => action.operation.change ?? action.operation).filter(({ frozen }) => frozen);
+    const deserves = {
+      'over-quota': (account) => spent.get(account) > FAILURES.bytes - LONGEST_ACTION_BYTES,
+      frozen: (account) => everFrozen.some((change) => change.account === account),
+    };
+    for (const problem of history.all('last').length > 0 ? history.honest('problem') : []) {
+      if (deserves[problem.code]?.(history.sent.get(problem.submitted).account) === false) yield problem;
     }
   },
 };

@@ -12,7 +12,7 @@ export class History {
     this.sent = new Map(this.all('action').toReversed().map((action) => [action.id, action]));
     this.chain = this.#chain();
     this.order = this.chain.flatMap(placedIn);
-    this.placeOf = new Map(this.order.map((each) => [each.id, each]));
+    this.placeOf = new Map(this.order.flatMap((each) => [each, ...each.payments]).map((each) => [each.id, each]));
     this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
     this.isWhole = this.chain[0]?.height === 1;
@@ -47,7 +47,8 @@ function placedIn(block) {
     const encoded = Buffer.from(base64, 'base64');
     const action = Reader.whole(encoded, shapes.action);
     const position = next;
-    next += 1 + paymentsOf(action, verdict).length;
-    return { id: sha256(encoded), position, index, verdict, created, block, encoded, action };
+    const payments = paymentsOf(action, verdict).map((payment, row) => ({ id: sha256(payment), position: position + 1 + row, verdict, created: 0 }));
+    next += 1 + payments.length;
+    return { id: sha256(encoded), position, index, verdict, created, block, encoded, action, payments };
   });
 }

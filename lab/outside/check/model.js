@@ -1,6 +1,7 @@
 // The co-ops' rules as docs/PROTOCOL.md gives them, written a second time and as plainly as can be.
 import { isDeepStrictEqual } from 'node:util';
 import { sha256 } from '../protocol/encoding.js';
+import { BATCH_ROWS } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
 
 const [INVITED, MEMBER, MODERATOR, ADMIN] = [0, 1, 2, 3];
@@ -12,6 +13,9 @@ const VERDICTS = [
 Object.assign(VERDICTS, { 32: 'run differs', 33: 'already paid' });
 
 const DONE = 0;
+
+/** For these the model knows every reason, so no other verdict is excused. */
+const PAYMENTS = ['transfer', 'payBatch'];
 
 export class Model {
   accounts = [];
@@ -34,20 +38,26 @@ export class Model {
     // Which of several reasons is given is not specified, nor are the finer points of governance.
     const reasons = Object.keys(objections).filter((reason) => objections[reason]);
     if (verdict === DONE) return reasons.length > 0 && `${operation.kind} was done in spite of: ${reasons}`;
-    return verdict in VERDICTS && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict]}`;
+    const isJudged = verdict in VERDICTS || PAYMENTS.includes(operation.kind);
+    return isJudged && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict] ?? verdict}`;
   }
 
   /** The fields that a read must show, or null if there is no such record. */
   expected(array, number) {
     if (array === 'governance') return { supply: this.supply };
     if (array === 'posts') return this.posts[number] ?? null;
+    if (array === 'runs') {
+      if (!this.#runs.has(number)) return null;
+      const { paid, ...run } = this.#runs.get(number);
+      return { ...run, unpaid: [...Array(Math.ceil(run.rowCount / BATCH_ROWS)).keys()].filter((index) => !paid.has(index)) };
+    }
     if (array === 'spaces') {
       if (!this.spaces[number]) return null;
       const { roles, ...space } = this.spaces[number];
       return { ...space, members: count(roles, (role) => role >= MEMBER), admins: count(roles, (role) => role === ADMIN) };
     }
-    const { key, balance, used, roles } = this.account(number);
-    return { ...(key && { key }), balance, used, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
+    const { key, balance, used, roles, isFrozen: frozen = false } = this.account(number);
+    return { ...(key && { key }), frozen, balance, used, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
   }
 
   transfer({ recipient, amount }, payer) {

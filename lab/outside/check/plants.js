@@ -4,7 +4,7 @@ import { checks } from './checks.js';
 import { History } from './history.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
-const [RUN_DIFFERS, ALREADY_PAID] = [32, 33];
+const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID] = [29, 32, 33];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -53,6 +53,24 @@ class Doctored {
     this.change(read, { value: { ...read.value, ...changes } });
   }
 
+  /** The first post that failed freezes that account instead. */
+  freezeEarly(account) {
+    const placed = this.truth.order.find(({ action, verdict }) => action.operation.kind === 'post' && verdict !== 0);
+    this.#rewrite(placed, 0, this.signedLike(placed, operations.setFrozen(account, true)).encoded);
+  }
+
+  /** An honest node refuses the steward's first payment so. */
+  refusePayment(code) {
+    this.add(this.any('receipt'), { kind: 'problem', submitted: this.otherPayment.id, code });
+  }
+
+  /** Every copy of that payment is refused so. */
+  refuseEveryCopy(code) {
+    const { id } = this.payment;
+    this.entries = this.entries.filter((entry) => entry.submitted !== id);
+    for (const copy of this.truth.all('submit')) if (copy.id === id) this.add({ kind: 'problem', submitted: id, code });
+  }
+
   /** The second block, with other seats than the first. */
   reseat(alter) {
     const header = this.any('header', ({ height }) => height === 2);
@@ -64,8 +82,12 @@ class Doctored {
   }
 
   get strangersPayment() {
-    const signer = { account: this.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
-    return signAction(this.any('network').id, signer, operations.transfer(0, 1));
+    return this.signedLike(this.payment, operations.transfer(0, 1));
+  }
+
+  /** For the same account as that action, with a stranger's key and a free number. */
+  signedLike({ action }, operation) {
+    return signAction(this.any('network').id, { account: action.signer, keys: keyPair(), number: 2 ** 40 }, operation);
   }
 }
 
@@ -73,6 +95,7 @@ const plants = {
   'P1 a receipt is kept': {
     'an action is lost': (record) => record.rewritePayment(record.strangersPayment),
     'an action is moved': (record) => record.change(record.any('receipt'), { position: 1 }),
+    "a row's own receipt is moved": (record) => record.change(record.any('receipt', ({ id }) => !record.truth.placeOf.get(id).action), { position: 1 }),
     'an outcome changes': (record) => record.rewritePayment({ verdict: INSUFFICIENT_FUNDS }),
   },
   'P2 one order': {
@@ -86,10 +109,9 @@ const plants = {
   },
   'P2 outcomes follow the rules': {
     'a good payment is refused': (record) => record.rewritePayment({ verdict: INSUFFICIENT_FUNDS }),
-    'credits are spent twice': (record) => {
-      const signer = { account: record.payment.action.signer, keys: keyPair(), number: 2 ** 40 };
-      record.rewritePayment(signAction(record.any('network').id, signer, operations.transfer(0, 2 ** 40)));
-    },
+    'credits are spent twice': (record) => record.rewritePayment(record.signedLike(record.payment, operations.transfer(0, 2 ** 40))),
+    'a payment is refused for no reason of its own': (record) => record.rewritePayment({ verdict: ANOTHER_COOP }),
+    'a frozen account pays': (record) => record.freezeEarly(record.payment.action.signer),
     'a batch is paid twice': (record) => record.overrule('payBatch', ALREADY_PAID),
     "a run's name is bound twice": (record) => record.overrule('payBatch', RUN_DIFFERS),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
@@ -102,6 +124,10 @@ const plants = {
   'P3 at most once': {
     'a replay is applied': (record) => record.rewritePayment({ encoded: record.otherPayment.encoded }),
   },
+  'P3 each row of a run is paid once': {
+    'a row is paid twice': (record) => record.overrule('payBatch', ALREADY_PAID),
+    'a row is left out': (record) => record.change(record.any('runPaid'), { rows: [...record.any('runPaid').rows, [0, 1]] }),
+  },
   'P3 only what its owner signed': {
     'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
     'a forgery that was sent is applied': (record) => record.change(record.truth.sent.get(record.payment.id), { flaw: 'S + L' }),
@@ -112,13 +138,11 @@ const plants = {
     },
   },
   'P3 no means no': {
-    'a good action is called bad': (record) => record.add(record.any('receipt'), { kind: 'problem', submitted: record.payment.id, code: 'bad-signature' }),
+    'a good action is called bad': (record) => record.refusePayment('bad-signature'),
     'an action "expired" and is applied': (record) => record.add({ kind: 'closed', id: record.payment.id, why: 'expired' }),
-    'an action is refused and applied': (record) => {
-      const { id } = record.payment;
-      record.entries = record.entries.filter((entry) => entry.submitted !== id);
-      for (const copy of record.truth.all('submit')) if (copy.id === id) record.add({ kind: 'problem', submitted: id, code: 'overloaded' });
-    },
+    'an action is refused and applied': (record) => record.refuseEveryCopy('overloaded'),
+    'an action is over quota and applied': (record) => record.refuseEveryCopy('over-quota'),
+    'an action is called frozen and applied': (record) => record.refuseEveryCopy('frozen'),
   },
   'P4 reads never go back': {
     'a read is too old': (record) => record.change(record.any('read', ({ minPosition }) => minPosition > 1), { position: 1 }),
@@ -127,6 +151,10 @@ const plants = {
     'a balance is wrong': (record) => record.misread({ balance: 0 }),
     'a used number is wrong': (record) => record.misread({ used: [1e9, 1e9 + 1] }),
     'a number in a page is wrong': (record) => record.misread({ page: { from: 1e9, end: 1e9 + 1, used: [1e9, 1e9 + 1] } }),
+    'a paid batch is shown as unpaid': (record) => {
+      const read = record.any('read', ({ array, value }) => array === 'runs' && value?.unpaid.length === 0);
+      record.change(read, { value: { ...read.value, unpaid: [0] } });
+    },
     'a role is wrong': (record) => record.misread({ roles: [999] }),
   },
   'P5 no supermajority, no order': {
@@ -138,13 +166,25 @@ const plants = {
   'P6 a fault costs only time': {
     'the network stays stuck': (record) => record.change(record.any('expected'), { isMet: false }),
     'a node halts': (record) => record.change(record.any('status'), { phase: 'halted' }),
-    'a node dies': (record) => record.add(record.any('status'), { kind: 'died' }),
   },
   'P6 no answer before catching up': {
     'a wiped node answers too soon': (record) => record.add({ kind: 'afresh', node: record.any('read').node, at: 0, position: 2 ** 40 }),
   },
   'P6 no honest node is accused': {
     'an honest node is convicted': (record) => record.change(record.truth.all('block')[0], { accused: [0] }),
+    'a ruling names an honest node': (record) => record.change(record.truth.all('block')[0], { ruledAgainst: [0] }),
+  },
+  'P7 no node exits': {
+    'a node dies': (record) => record.add(record.any('status'), { kind: 'died' }),
+    'a node runs out of memory': (record) => record.add(record.any('status'), { kind: 'outOfMemory' }),
+  },
+  'P7 a flood stops at its quota': {
+    'an account goes past its overdraft': (record) =>
+      record.rewritePayment({ ...record.signedLike(record.payment, operations.post(0, Buffer.alloc(2 ** 21 + 2 ** 10))), verdict: NOT_AN_ADMIN }),
+  },
+  'P7 nobody else is shut out': {
+    'a modest member is called over quota': (record) => record.refusePayment('over-quota'),
+    'a free member is called frozen': (record) => record.refusePayment('frozen'),
   },
 };
 

@@ -8,10 +8,12 @@ const EXAMPLE_CHARACTERS = 700;
 export function report(entries) {
   const history = new History(entries);
   const count = (kind) => history.all(kind).length;
+  const refused = (reason) => history.all('problem').filter(({ code }) => code === reason).length;
   console.log(
     `\n${history.order.length} actions in ${history.height} blocks and ${history.chain.at(-1)?.epoch + 1} epochs;`,
     `${count('submit')} copies sent, ${history.all('action').filter(({ flaw }) => flaw).length} forged; ${count('receipt')} receipts,`,
     `${count('read')} reads, ${count('stateHash')} state hashes, ${count('unproved')} answers unproved;`,
+    `${history.placeOf.size - history.order.length} rows paid, ${count('runPaid')} runs finished; ${refused('over-quota')} refused as over quota, ${refused('frozen')} as frozen;`,
     `${history.chain.flatMap(({ accused }) => accused).length} lies proved; ${count('fault')} faults`,
   );
   return Object.keys(checks).filter((name) => {

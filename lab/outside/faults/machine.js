@@ -16,6 +16,7 @@ const copy = (from, to) => promisify(execFile)('cp', ['-R', from, to]);
 
 export class Machine {
   #process = null;
+  #isBeingKilled = false;
   #liarCommand = null;
   #passingSettings = [];
   #federation;
@@ -48,19 +49,23 @@ export class Machine {
     const [program, ...words] = this.#liarCommand ?? [this.#federation.path('program/commons'), 'node', ...flags];
     const env = { JDK_JAVA_OPTIONS: JAVA_OPTIONS, ...process.env, ...this.#power.environmentFor(this.#path('data')) };
     this.#process = spawn(program, [...words, this.#path('relayed.conf')], { stdio: ['ignore', 'ignore', 'pipe'], env });
+    this.#isBeingKilled = false;
     this.#process.on('exit', (code, signal) => {
       this.#process = null;
-      if (signal !== 'SIGKILL') this.#log.announce('died', { node: this.id, code, signal });
+      // The kernel kills with the same signal when memory runs out.
+      if (signal !== 'SIGKILL' || !this.#isBeingKilled) this.#log.announce('died', { node: this.id, code, signal });
     });
     createInterface(this.#process.stderr).on('line', (line) => {
       appendFileSync(this.#federation.path(`node${this.id}.log`), line + '\n');
       // A node may mend itself too quickly for a client to see that it had halted.
       if (line.includes('HALTED')) this.#log.announce('halted', { node: this.id, line });
+      if (line.includes('OutOfMemoryError')) this.#log.announce('outOfMemory', { node: this.id, line });
     });
   }
 
   async kill() {
     if (!this.isRunning) return;
+    this.#isBeingKilled = true;
     this.#process.kill('SIGKILL');
     await once(this.#process, 'exit');
   }

@@ -1,7 +1,7 @@
 // docs/PROTOCOL.md, section 3.
 import { createPrivateKey, createPublicKey, randomBytes, sign, verify } from 'node:crypto';
 import { bytes, fromHex, join, octet, sha256, text, varint } from './encoding.js';
-import { BATCH_ROWS, leaf, rootOf } from './proofs.js';
+import { BATCH_ROWS, leaf, payment, rootOf } from './proofs.js';
 
 const PRIVATE_KEY_PREFIX = fromHex('302e020100300506032b657004220420');
 const PUBLIC_KEY_PREFIX = fromHex('302a300506032b6570032100');
@@ -31,6 +31,7 @@ export const operations = {
   propose: (change) => join(octet(12), change),
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
   enact: (proposal, change) => join(octet(14), varint(proposal), change),
+  setFrozen: (account, isFrozen) => join(octet(16), varint(account), octet(isFrozen ? 1 : 0)),
 };
 
 /** The operations that pay a run of at most two batches, so that each one's path is just the other. */
@@ -43,11 +44,14 @@ export function batchesOf(name, rows) {
     join(octet(17), run, varint(index), varint(leaves.length - 1), fromHex(leaves.toSpliced(index, 1).join('')), batch));
 }
 
+export const paymentId = (...fields) => sha256(payment(...fields));
+
 export const changes = {
   admit: (candidate) => join(octet(1), candidate),
   remove: (seatId) => join(octet(2), varint(seatId)),
   replace: (candidate) => join(octet(3), candidate),
   issue: (recipient, amount) => join(octet(4), varint(recipient), varint(amount)),
+  setFrozen: (account, isFrozen) => join(octet(5), varint(account), octet(isFrozen ? 1 : 0)),
 };
 
 const toSign = (network, unsigned) => join(text('commons/action/1'), fromHex(network), unsigned);

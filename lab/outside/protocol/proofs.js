@@ -52,6 +52,19 @@ export function openNumber(account, number, proof, header) {
   return { ...record, page: { from: record.pages[index - 1]?.end ?? 0, end, used: openRecord('numberPages', page, part(1), header) } };
 }
 
+/** The run with that payer and name, or null if the path through the tree of runs proves that there is none. */
+export function openRun(payer, name, proof, header) {
+  const turns = fromHex(sha256(text('commons/run/1'), varint(payer), text(name)));
+  for (let step = 0, number = 0; ; step++) {
+    const run = openRecord('runs', number, { ...proof, leaves: proof.leaves.slice(step, step + 1) }, header);
+    const isFound = run?.payer === payer && run.name === name;
+    number = (turns[step >> 3] >> step % 8) & 1 ? run?.right : run?.left;
+    if (!isFound && number) continue;
+    demand(proof.leaves.length <= step + 1, 'a leaf is left over');
+    return isFound ? run : null;
+  }
+}
+
 /** The signature on a forger's event counts as zeros. What the reader gives are views, so they are blanked in a copy. */
 export function hashOfBody(encoded) {
   const copy = Buffer.from(encoded);
@@ -65,11 +78,12 @@ const DONE = Buffer.of(0, 0);
 
 export const BATCH_ROWS = 256;
 
+export const payment = (payer, name, row, recipient, amount) => join(octet(3), varint(payer), text(name), varint(row), varint(recipient), varint(amount));
+
 /** What takes the positions after an action's own, encoded. */
 export function paymentsOf({ signer, operation: { kind, name, index, rows } }, verdict) {
   if (kind !== 'payBatch' || verdict !== 0) return [];
-  return rows.map(({ recipient, amount }, place) =>
-    join(octet(3), varint(signer), text(name), varint(index * BATCH_ROWS + place), varint(recipient), varint(amount)));
+  return rows.map(({ recipient, amount }, place) => payment(signer, name, index * BATCH_ROWS + place, recipient, amount));
 }
 
 export function openBody(encoded, header) {
@@ -83,6 +97,7 @@ export function openBody(encoded, header) {
   demand(leaves.length === header.actionCount && rootOf(leaves) === header.actionsRoot, 'the actions are not those of the header');
   return {
     accused: evidence.map(({ accused, event }) => accused ?? event.creator),
+    ruledAgainst: ruling ? [...ruling.convicted, ...ruling.suspended] : [],
     actions: actions.map(({ action, outcome }) => [action.toString('base64'), outcome.verdict, outcome.created]),
   };
 }

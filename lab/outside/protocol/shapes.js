@@ -114,9 +114,12 @@ function role(r) {
   return entry;
 }
 
+export const setBits = (octets) => [...Array(8 * octets.length).keys()].filter((index) => (octets[index >> 3] >> index % 8) & 1);
+
 export const records = {
   accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), frozen: r.flag(), balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r) }),
   numberPages: (r) => edgesFrom(r, 0),
+  runs: (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), left: r.varint(), right: r.varint() }),
   spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
   posts: (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.optional(hash) }),
   governance: (r) => ({

@@ -38,7 +38,7 @@ export class Trust {
   async #holds(hash, header, { signers, signature }) {
     const seats = this.rosters[header.epoch]?.seats;
     demand(seats, 'a header came before its roster');
-    const indices = [...Array(8 * signers.length).keys()].filter((index) => (signers[index >> 3] >> index % 8) & 1);
+    const indices = shapes.setBits(signers);
     if (signers.at(-1) === 0 || indices.at(-1) >= seats.length || indices.length < supermajority(seats.length)) return false;
     const check = () => aggregateHolds(indices.map((index) => seats[index].blockKey), hash, signature);
     const first = this.#firstChecks.get(hash);

@@ -1,10 +1,10 @@
 // Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
-import { bytes, demand, fromHex, join, octet, varint } from '../protocol/encoding.js';
-import { hashOfBody, isUsed, openBody, openNumber, openReceipt, openRecord } from '../protocol/proofs.js';
+import { bytes, demand, fromHex, join, octet, text, varint } from '../protocol/encoding.js';
+import { hashOfBody, isUsed, openBody, openNumber, openReceipt, openRecord, openRun } from '../protocol/proofs.js';
 import { Connection } from './connection.js';
 import { now } from './log.js';
 
-const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5, number: 9 };
+const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5, runs: 6, number: 9 };
 const REDIAL_MILLIS = 200;
 
 export class Client {
@@ -59,6 +59,13 @@ export class Client {
     });
   }
 
+  readRun(node, payer, name) {
+    const asked = { array: 'runs', number: `${payer} ${name}`, minPosition: this.highest.position, askedAt: now() };
+    return this.#ask(node, join(octet(3), octet(QUERY_KINDS.runs), varint(payer), text(name), varint(asked.minPosition)), {}, {
+      value: ({ proof }, anchor) => this.#logRead(node, asked, openRun(payer, name, proof, anchor), anchor),
+    });
+  }
+
   stateHash(node, position) {
     return this.#ask(node, join(octet(4), varint(position)), {}, {
       stateHash: ({ hash }) => this.log.add('stateHash', { node, position, hash }),
@@ -107,6 +114,10 @@ export class Client {
 
   #reading(node, asked, proof, anchor, actionNumber) {
     const value = actionNumber === undefined ? openRecord(asked.array, asked.number, proof, anchor) : openNumber(asked.number, actionNumber, proof, anchor);
+    return this.#logRead(node, asked, value, anchor);
+  }
+
+  #logRead(node, asked, value, anchor) {
     this.#saw(anchor);
     return this.log.add('read', { node, ...asked, position: anchor.position, height: anchor.height, value });
   }

@@ -50,11 +50,17 @@ export class Courier {
   }
 
   /** Gives the receipt of an action that has no rival for its number. */
-  async perform(member, operation) {
-    const action = this.sign(member, operation);
+  perform(member, operation) {
+    return this.receiptOf(this.sign(member, operation));
+  }
+
+  async receiptOf(action) {
     const answer = await this.deliver(action);
-    if (answer.kind === 'receipt') return answer;
-    return this.#persist((node) => this.client.fetchReceipt(node, action.id), ({ kind }) => kind === 'receipt');
+    return answer.kind === 'receipt' ? answer : this.fetchReceipt(action.id);
+  }
+
+  fetchReceipt(id) {
+    return this.#persist((node) => this.client.fetchReceipt(node, id), ({ kind }) => kind === 'receipt');
   }
 
   async read(array, number = 0) {

@@ -17,6 +17,7 @@ export class Crowd {
   #replayable = [];
   #posts = [];
   #isRotating = false;
+  #steward;
 
   constructor(courier, random) {
     this.#courier = courier;
@@ -26,13 +27,12 @@ export class Crowd {
   async gather(council) {
     const perform = (member, operation) => this.#courier.perform(member, operation);
     const stewardKeys = keyPair();
-    const steward = { account: await council.appointSteward(stewardKeys), keys: stewardKeys, nextNumber: 0 };
+    const steward = (this.#steward = { account: await council.appointSteward(stewardKeys), keys: stewardKeys, nextNumber: 0 });
     await council.decide(() => changes.issue(steward.account, (MEMBERS + 1) * CREDITS_EACH));
     const enrol = async () => {
-      const keys = keyPair();
-      const account = (await perform(steward, operations.enrol(keys))).created - 1;
-      await perform(steward, operations.transfer(account, CREDITS_EACH));
-      return { account, keys, nextNumber: 0 };
+      const member = await this.enrol();
+      await perform(steward, operations.transfer(member.account, CREDITS_EACH));
+      return member;
     };
     [this.rotator, ...this.members] = await Promise.all(Array.from({ length: MEMBERS + 1 }, enrol));
     const create = async (_, index) => (await perform(this.members[index], operations.createSpace(`Space ${index}`, index % 3 > 0))).created - 1;
@@ -41,6 +41,13 @@ export class Crowd {
       pay: 50, payThroughSeveralNodes: 5, payWithoutRetrying: 5, payInHaste: 4, spendOneNumberTwice: 4, spendOnePurseTwice: 3,
       replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1, payRunTwice: 2,
     }).flatMap(([move, weight]) => Array(weight).fill(move));
+  }
+
+  /** Gives null while the steward's co-op has no seat. */
+  async enrol() {
+    const keys = keyPair();
+    const { created } = await this.#courier.perform(this.#steward, operations.enrol(keys));
+    return created > 0 ? { account: created - 1, keys, nextNumber: 0 } : null;
   }
 
   act() {

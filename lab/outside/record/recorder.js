@@ -7,6 +7,8 @@ import { Council } from './council.js';
 import { Courier, within } from './courier.js';
 import { Crowd } from './crowd.js';
 import { now } from './log.js';
+import { Outcasts } from './outcasts.js';
+import { Treasury } from './treasury.js';
 
 /** A node that comes back is given two minutes. Nothing else may take longer. */
 const DEADLINE_MILLIS = 120_000;
@@ -18,10 +20,13 @@ const READS_PER_ACTION = 0.3;
 /** Fetching the whole order again is the recorder's own work, and grows with the run. This is a few minutes' worth. */
 const BLOCKS_PER_DEADLINE = 5_000;
 const WITNESSES_PER_BLOCK = 10;
+const PAUSE_MILLIS = { payRun: 2_000, freeze: 20_000, flood: 60_000 };
 
 export class Recorder {
   #isLoading = false;
   #random;
+  #treasury;
+  #sidelines;
 
   constructor({ genesis, addresses, operatorKeys }, log, seed) {
     this.log = log;
@@ -30,16 +35,20 @@ export class Recorder {
     this.courier = new Courier(this.client, this.#random);
     this.council = new Council(this.courier, operatorKeys);
     this.crowd = new Crowd(this.courier, this.#random);
+    this.#treasury = new Treasury(this.courier, new Random(seed, 'treasury'));
   }
 
   async start(movesPerSecond) {
     this.log.announce('network', { id: this.client.trust.network, nodes: this.client.nodes.length });
     await this.expect('the members are enrolled', this.crowd.gather(this.council));
+    await this.expect('the treasury is opened', this.#treasury.open(this.crowd, this.council));
     this.log.announce('loading', { movesPerSecond });
     this.#isLoading = true;
     this.#load(movesPerSecond);
     this.#followBlocks();
     this.#compareNodes();
+    const outcasts = new Outcasts(this.courier, this.crowd, this.council);
+    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood')]);
   }
 
   /** Waits for what must happen in time. If it does not, the record says so and the run is over. */
@@ -63,7 +72,7 @@ export class Recorder {
   async finish() {
     const { client, courier, crowd } = this;
     this.#isLoading = false;
-    await this.expect('every action is settled', until(() => courier.unsettled === 0));
+    await this.expect('every action is settled', this.#sidelines.then(() => until(() => courier.unsettled === 0)));
     await this.expect('a last action gets its receipt', crowd.probe().then(({ block }) => this.log.add('last', { block })));
     await this.expect('every node serves', Promise.all(client.nodes.map((node) => this.untilWell(node))));
     await Promise.all(client.nodes.flatMap((node) => crowd.members.map(({ account }) => client.read(node, 'accounts', account))));
@@ -82,6 +91,14 @@ export class Recorder {
         else if (this.#random.chance(0.05)) this.crowd.payWithoutRetrying();
         if (this.#random.chance(READS_PER_ACTION)) this.#look();
       }
+    }
+  }
+
+  async #repeat(actor, deed) {
+    while (this.#isLoading) {
+      await actor[deed]();
+      const due = now() + PAUSE_MILLIS[deed];
+      await until(() => now() >= due || !this.#isLoading);
     }
   }
 

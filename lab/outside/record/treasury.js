@@ -1,0 +1,57 @@
+// A treasurer who trusts nothing: every batch of every run is signed twice, and each copy goes to two nodes.
+import { batchesOf, changes, operations, paymentId } from '../protocol/actions.js';
+import { BATCH_ROWS } from '../protocol/proofs.js';
+
+const PAYEES = 5;
+const MOST_ROWS = 2 * BATCH_ROWS;
+const MOST_PER_ROW = 9;
+const CREDITS = 1e9;
+const [DONE, ALREADY_PAID] = [0, 33];
+
+export class Treasury {
+  #courier;
+  #random;
+  #runs = 0;
+
+  constructor(courier, random) {
+    this.#courier = courier;
+    this.#random = random;
+  }
+
+  async open(crowd, council) {
+    [this.bank, this.payer, ...this.payees] = await Promise.all(Array.from({ length: PAYEES + 2 }, () => crowd.enrol()));
+    await council.decide(() => changes.issue(this.bank.account, CREDITS));
+  }
+
+  /** The funds race the batches, so some batches fall short at first and must stay payable. */
+  async payRun() {
+    const { payer, bank } = this;
+    const name = `wages ${this.#runs++}`;
+    const anyRow = () => [this.#random.pick(this.payees).account, this.#random.between(1, MOST_PER_ROW)];
+    const rows = Array.from({ length: this.#random.between(1, MOST_ROWS) }, anyRow);
+    const row = this.#random.below(rows.length);
+    const id = paymentId(payer.account, name, row, ...rows[row]);
+    this.#courier.log.add('action', { id, account: payer.account });
+    const funding = this.#courier.perform(bank, operations.transfer(payer.account, rows.reduce((sum, [, amount]) => sum + amount, 0)));
+    await Promise.all(batchesOf(name, rows).map(async (batch) => {
+      if (!(await this.#payTwice(name, batch))) await funding.then(() => this.#payTwice(name, batch));
+    }));
+    await funding;
+    this.#courier.log.add('runPaid', { payer: payer.account, name, rows });
+    const otherRows = batchesOf(name, [...rows.slice(1), [bank.account, 1]])[0];
+    await Promise.all([this.#courier.perform(payer, otherRows), this.#courier.fetchReceipt(id)]);
+    await Promise.all([bank, payer, ...this.payees].map(({ account }) => this.#courier.read('accounts', account)));
+  }
+
+  /** Whether the batch is now paid. */
+  async #payTwice(name, batch) {
+    const { client } = this.#courier;
+    const receipts = await Promise.all([0, 1].map(async () => {
+      const action = this.#courier.sign(this.payer, batch);
+      const [receipt] = await Promise.all([this.#courier.receiptOf(action), this.#courier.deliver(action)]);
+      client.readRun(this.#courier.anyNode(), this.payer.account, name);
+      return receipt;
+    }));
+    return receipts.some(({ verdict }) => verdict === DONE || verdict === ALREADY_PAID);
+  }
+}
