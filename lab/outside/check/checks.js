@@ -177,8 +177,8 @@ export const checks = {
     const spent = new Map();
     for (const { action, encoded, position, block } of history.order.filter(({ verdict }) => verdict !== 0)) {
       const before = spent.get(action.signer) ?? { bytes: 0, time: 0 };
-      const bytes = Math.max(0, before.bytes - (block.time - before.time) * FAILURES.refillPerMilli) + encoded.length;
-      spent.set(action.signer, { bytes, time: block.time });
+      const bytes = Math.max(0, before.bytes - (block.time - before.time) * FAILURES.refillPerMilli);
+      spent.set(action.signer, { bytes: bytes + encoded.length, time: block.time });
       if (bytes > 2 * FAILURES.bytes + ROUNDING_BYTES) yield { account: action.signer, position, bytes };
     }
   },

@@ -59,6 +59,14 @@ class Doctored {
     this.#rewrite(placed, 0, this.signedLike(placed, operations.setFrozen(account, true)).encoded);
   }
 
+  /** An account spends its quota and overdraft, and a kilobyte more, and then fails once again. */
+  overdraw() {
+    const { payment } = this;
+    const failure = (bytes) => this.signedLike(payment, operations.post(0, Buffer.alloc(bytes))).encoded.toString('base64');
+    const actions = [2 ** 21 + 2 ** 10, 1].map((bytes) => [failure(bytes), NOT_AN_ADMIN, 0]);
+    this.change(this.any('block', ({ hash }) => hash === payment.block.hash), { actions });
+  }
+
   /** An honest node refuses the steward's first payment so. */
   refusePayment(code) {
     this.add(this.any('receipt'), { kind: 'problem', submitted: this.otherPayment.id, code });
@@ -179,8 +187,7 @@ const plants = {
     'a node runs out of memory': (record) => record.add(record.any('status'), { kind: 'outOfMemory' }),
   },
   'P7 a flood stops at its quota': {
-    'an account goes past its overdraft': (record) =>
-      record.rewritePayment({ ...record.signedLike(record.payment, operations.post(0, Buffer.alloc(2 ** 21 + 2 ** 10))), verdict: NOT_AN_ADMIN }),
+    'an account goes past its overdraft': (record) => record.overdraw(),
   },
   'P7 nobody else is shut out': {
     'a modest member is called over quota': (record) => record.refusePayment('over-quota'),
