@@ -30,7 +30,7 @@ final class Errands {
     void start(long account, Failover.Kind kind, double dueSeconds, Retry retry, int firstNode, Errand.Task task) {
         Pursuit pursuit = switch (stage.variation().client()) {
             case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
-            case LIBRARY -> new LibraryFailover(policyOf(account).begin(kind, firstNode, nowMillis()), stage.nodes());
+            case LIBRARY -> new LibraryFailover(policyOf(account).begin(kind, firstNode, nowMillis()));
         };
         start(pursuit, dueSeconds + retry.giveUpSeconds(), task);
     }

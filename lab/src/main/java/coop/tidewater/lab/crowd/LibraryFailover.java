@@ -1,8 +1,9 @@
 package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Queue;
 
 /** The client libraries' own policy code, on the run's clock. */
 final class LibraryFailover implements Pursuit {
@@ -14,13 +15,15 @@ final class LibraryFailover implements Pursuit {
      */
     private static final double SILENCE_SECONDS = 40;
 
-    private final Failover failover;
-    private final int nodes;
-    private double silenceEndSeconds = Double.POSITIVE_INFINITY;
+    private record Attempt(int node, double silenceEndSeconds) {}
 
-    LibraryFailover(Failover failover, int nodes) {
+    private final Failover failover;
+
+    /** The latest at each node, the oldest first. Asking one node again must not put off giving another up. */
+    private final Queue<Attempt> attempts = new ArrayDeque<>(1);
+
+    LibraryFailover(Failover failover) {
         this.failover = failover;
-        this.nodes = nodes;
     }
 
     static long millis(double seconds) {
@@ -29,22 +32,25 @@ final class LibraryFailover implements Pursuit {
 
     @Override
     public List<Integer> poll(double seconds) {
-        if (seconds >= silenceEndSeconds) {
-            silenceEndSeconds = Double.POSITIVE_INFINITY;
-            IntStream.range(0, nodes).forEach(node -> failover.failed(node, 0, millis(seconds)));
+        while (seconds >= silenceEndSeconds()) {
+            failover.failed(attempts.remove().node(), 0, millis(seconds));
         }
         List<Integer> asked = failover.poll(millis(seconds));
-        if (!asked.isEmpty()) {
-            silenceEndSeconds = seconds + SILENCE_SECONDS;
-        }
+        attempts.removeIf(attempt -> asked.contains(attempt.node()));
+        asked.forEach(node -> attempts.add(new Attempt(node, seconds + SILENCE_SECONDS)));
         return asked;
+    }
+
+    private double silenceEndSeconds() {
+        return attempts.isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : attempts.element().silenceEndSeconds();
     }
 
     /** The middle of that millisecond, which no rounding takes for the one before. */
     @Override
     public double dueSeconds() {
-
-        return Math.min(silenceEndSeconds, (failover.dueMillis() + 0.5) / MILLIS_PER_SECOND);
+        return Math.min(silenceEndSeconds(), (failover.dueMillis() + 0.5) / MILLIS_PER_SECOND);
     }
 
     @Override

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.replica.host.Counters.Mark;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,13 @@ class FailedSeedsTest {
     @Test
     void seed1006221ATwinOutlivesItsOriginalAndCompletesASupermajority() {
         passes(1_006_221, "2.405 s to 7.764 s");
+    }
+
+    @Test
+    void seed360020OneNodeKeepsRefusingALibraryWhoseOtherRequestsWereLost() {
+        Plan plan = RandomPlan.of(360_020, OptionalInt.empty()).with(ClientKind.LIBRARY);
+
+        assertThat(Simulation.run(plan, 1).violations()).isEmpty();
     }
 
     @Test
