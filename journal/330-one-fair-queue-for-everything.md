@@ -26,3 +26,6 @@ connections. [FAIRNESS.md](../docs/FAIRNESS.md) has the result. `Turnstile`, `Br
 - *500 new connections a second.* With epoll Netty accepted one connection in each turn of its loop, and ours gathers for 2 ms. Filling a node took nine seconds in a test, which is how it showed.
 - *Decoders read on by themselves* when they hold half a message, whatever `autoRead` says. `ClientSocket` swallows those requests.
 - *A long answer over TLS stalled.* Netty's handler keeps most of it back and calls the channel unwritable, while our queue waited for the channel. Unsent bytes are now counted behind that handler.
+- *The I/O thread spun for ever,* on four of twelve nodes with 256 MB heaps under `unread` over TLS. To resume reading can close a socket on the spot. Its memory was then counted once more, and the loop that makes room
+  closed the closed connection again and again. Thread dumps showed the loop, and a stack trace kept at each close showed the way there.
+- *The fine for a bad signature was never levied* at first: the refusal was compared with one of another wording. The test of forgeries passes without it, since newcomers go first anyway.

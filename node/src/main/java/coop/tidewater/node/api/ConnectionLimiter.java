@@ -78,8 +78,9 @@ final class ConnectionLimiter {
     }
 
     void holds(Caller caller, long bytes) {
-        if (!caller.isClosed()) {
-            memory.set(caller, caller.source().path(), bytes);
+        // To resume reading can close a socket on the spot.
+ if (!caller.isClosed()) {
+ memory.set(caller, caller.source().path(), bytes);
         }
         while (memory.total() > maxBytes) {
             metrics.tookRoom("memory");
