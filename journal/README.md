@@ -58,6 +58,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [221](221-what-a-client-can-make-a-node-hash.md) What a client can make a node hash, and which actions are braked
 - [223](223-the-copies-that-were-left.md) The copies that were left
 - [330](330-one-fair-queue-for-everything.md) One fair queue for everything at the door
+- [331](331-a-window-for-overload.md) Overload: a deep, fair queue behind a window
+- [332](332-credit-that-events-earn.md) Forwarding on credit that events earn
+- [333](333-a-proxy-that-fell-behind.md) Shorter answers, and a proxy that fell behind
 
 ## The ledger
 

@@ -79,8 +79,8 @@ final class ConnectionLimiter {
 
     void holds(Caller caller, long bytes) {
         // To resume reading can close a socket on the spot.
- if (!caller.isClosed()) {
- memory.set(caller, caller.source().path(), bytes);
+        if (!caller.isClosed()) {
+            memory.set(caller, caller.source().path(), bytes);
         }
         while (memory.total() > maxBytes) {
             metrics.tookRoom("memory");
