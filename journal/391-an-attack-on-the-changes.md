@@ -48,6 +48,9 @@ The same plan with that node down for 3 s more, under 24 seeds:
 With the mend that was kept, the seed's own run at that commit still fails. On later commits it takes another course and passes, which shows nothing.
 What is left is that the blocks grow about as fast as the peers have bytes to spare, and that a page cannot be called off. It is in KNOWN-FAULTS.md.
 
+Of seeds 391000 to 392999 at `106709e`, two failed. In 392023 a node behind thin uplinks went from snapshot to snapshot for ever. In 391136 a page of 2.05 MB never arrived,
+since the plan held every queue to 2.0 MB for good. A real queue has 8 MiB and a page at most 4.3 MB, so that one is the plan's; it was left as it is.
+
 ## Tests that had become weaker without failing
 
 - **Nine of the failed seeds no longer had their plans.** One draw had gone from `RandomPlan`, and two had been added to `RandomLies`: "a flood of pulls" had no flood.
