@@ -151,5 +151,6 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [121](121-fuzzing-with-three-rules.md) Fuzzing with three rules
 - [152](152-each-mutant-names-its-test.md) Each planted bug names its test
 - [350](350-mutants-that-do-not-rot.md) Mutants that do not rot
+- [390](390-an-hour-of-attacks.md) An hour of attacks as a client, a member, a steward and an operator
 - [391](391-an-attack-on-the-changes.md) An attack on the changes since `b8db2d5`
 - [394](394-the-check-from-outside-after-the-rewrite.md) The check from outside, after the rewrite
