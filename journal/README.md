@@ -28,6 +28,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [241](241-when-a-third-turns-slow.md) When a third turns slow
 - [242](242-rations-for-the-link-that-is-there.md) Rations for the link that is there
 - [243](243-a-holder-that-does-not-hold.md) A holder that does not hold
+- [380](380-one-mechanism-for-each-concern.md) One mechanism for each concern
+- [381](381-a-beat-without-a-clock.md) A beat without a clock
 
 ## Liars
 
@@ -42,6 +44,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [222](222-overdue-slices-go-first.md) Overdue slices go first
 - [230](230-two-ways-round-the-toll.md) Two ways round the toll
 - [232](232-a-share-that-is-owed.md) A share that is owed
+- [382](382-hoarded-chains-and-what-a-heuristic-is-worth.md) Hoarded chains, and what each heuristic is worth
 
 ## Signatures
 
@@ -115,6 +118,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [180](180-a-fixed-heap-touched-in-advance.md) A fixed G1 heap, touched in advance
 - [181](181-compile-less.md) Compile less
 - [182](182-what-is-left-of-a-nodes-cost.md) What is left of a node's cost
+- [400](400-what-a-node-of-300-costs.md) What a node of 300 costs, and a tenth taken off
+- [401](401-the-collector-stays.md) The collector stays
 
 ## The benchmark, and runs on many machines
 
