@@ -106,7 +106,7 @@ public final class Tips {
         forkers.set(creator);
     }
 
-    boolean hasForkers() {
+    public boolean hasForkers() {
         return !forkers.isEmpty();
     }
 
