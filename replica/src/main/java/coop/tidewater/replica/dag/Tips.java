@@ -106,7 +106,7 @@ public final class Tips {
         forkers.set(creator);
     }
 
-    public boolean hasForkers() {
+    boolean hasForkers() {
         return !forkers.isEmpty();
     }
 

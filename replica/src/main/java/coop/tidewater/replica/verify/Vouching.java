@@ -63,9 +63,6 @@ public final class Vouching {
     private final double vouchedSlotsPerSecond;
     private final List<EventRef> foundGood = new ArrayList<>();
 
-    /** The events of each vouch that this node has sent, until their rounds are certified. */
-    private final List<List<EventRef>> vouchedFor = new ArrayList<>();
-
     /** The creators whose events others are seen to check. */
     private final BitSet relieved = new BitSet();
 
@@ -165,39 +162,16 @@ public final class Vouching {
 
     /** A forker's slots may hold other events elsewhere, and one such slot would void the whole vouch. */
     public void foundGood(EventRef event) {
-        if (caseOf(event) != null && !isByAForker(event) && foundGood.size() < Vouch.MAX_EVENTS) {
+        if (caseOf(event) != null && !tips.isForker(event.creator()) && foundGood.size() < Vouch.MAX_EVENTS) {
             foundGood.add(event);
         }
     }
 
     /** Called as an own event goes out, so that both travel in one packet. */
     public @Nullable Vouch takeVouch() {
-        if (tips.hasForkers()) {
-            repeatVoidVouches();
-        }
-        vouchedFor.removeIf(events -> events.stream().allMatch(event -> event.round() <= certifier.certifiedRound()));
         Vouch vouch = foundGood.isEmpty() || !isShared ? null : Vouch.of(roster.epoch(), foundGood);
-        if (vouch != null) {
-            vouchedFor.add(List.copyOf(foundGood));
-        }
         foundGood.clear();
         return vouch;
-    }
-
-    /** A vouch that went out before a fork in it was known counted for nothing with those who hold the other branch. */
-    private void repeatVoidVouches() {
-        foundGood.removeIf(this::isByAForker);
-        for (var sent = vouchedFor.iterator(); sent.hasNext(); ) {
-            List<EventRef> events = sent.next();
-            if (events.stream().anyMatch(this::isByAForker)) {
-                sent.remove();
-                events.forEach(this::foundGood);
-            }
-        }
-    }
-
-    private boolean isByAForker(EventRef event) {
-        return tips.isForker(event.creator());
     }
 
     /** A node that is set to check everything takes nobody's word. */
