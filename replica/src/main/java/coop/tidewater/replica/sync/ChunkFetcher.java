@@ -101,7 +101,8 @@ public final class ChunkFetcher {
             fetcher.refused(chunk.id(), peer);
             return;
         }
-        boolean isWanted = fetcher.wants(chunk.id());
+        // On a thin link the answer may be to a request for an earlier snapshot, which held the same chunk.
+        boolean isWanted = fetcher.wants(chunk.id()) || unasked.remove(chunk.id());
         fetcher.received(chunk.id(), peer);
         if (isWanted) {
             unchecked.add(chunk.id());

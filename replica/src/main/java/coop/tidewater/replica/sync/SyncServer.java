@@ -68,11 +68,21 @@ public final class SyncServer {
         if (!turns.isEmpty()) {
             Map.Entry<Integer, Queue<Waiting>> turn = turns.pollFirstEntry();
             isReading = true;
-            answering = new Answering(turn.getKey(), turn.getValue().remove().request);
+            answering = new Answering(turn.getKey(), takeMostPressing(turn.getValue()));
             effects.serve(answering.peer, answering.request);
             if (!turn.getValue().isEmpty()) {
                 turns.putLast(turn.getKey(), turn.getValue());
             }
         }
+    }
+
+    /** Chunks go last: a peer whose blocks waited behind them would take itself for stuck, and begin another snapshot. */
+    private static Message.Request takeMostPressing(Queue<Waiting> waiting) {
+        Waiting next = waiting.stream()
+                .filter(other -> !(other.request instanceof Message.AskPiece))
+                .findFirst()
+                .orElse(waiting.element());
+        waiting.remove(next);
+        return next.request;
     }
 }
