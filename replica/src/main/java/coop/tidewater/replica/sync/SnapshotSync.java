@@ -38,6 +38,9 @@ public final class SnapshotSync {
     private final EpochChain epochChain;
     private @Nullable BlockHeader target;
 
+    /** How far behind the last restoration left this node, until it has caught up. Another would do no better. */
+    private long restoredLagBlocks;
+
     private long stuckHeight;
     /** Counted in sweeps and not by the clock, so that time spent paused is not held against the peers. */
     private long stuckMillis;
@@ -72,6 +75,7 @@ public final class SnapshotSync {
         long lagBlocks = peers.honestHeight() - certifier.certified().height();
         stuckMillis = lagBlocks > 0 && stuckHeight == certifier.certified().height() ? stuckMillis + SWEEP_MILLIS : 0;
         stuckHeight = certifier.certified().height();
+        restoredLagBlocks = lagBlocks > CURRENT_LAG_BLOCKS ? restoredLagBlocks : 0;
         if (certifier.isSuspended() || isStuck() || lagBlocks > CURRENT_LAG_BLOCKS) {
             offers.refresh();
             List<Anchor> words = offers.newestShared(certifier.roster());
@@ -100,8 +104,10 @@ public final class SnapshotSync {
         if (certifier.isSuspended()) {
             return snapshot.height() >= own.height();
         }
-        return snapshot.height() > own.height()
-                && (isStuck() || settings.replayLimit().isExceededBetween(own, snapshot));
+        long gainBlocks = snapshot.height() - own.height();
+        return isStuck()
+                ? gainBlocks > 0
+                : gainBlocks > 2 * restoredLagBlocks && settings.replayLimit().isExceededBetween(own, snapshot);
     }
 
     private void begin(Anchor snapshot) {
@@ -117,6 +123,7 @@ public final class SnapshotSync {
             counters.add(Mark.SNAPSHOTS_RESTORED);
             target = null;
             stuckMillis = 0;
+            restoredLagBlocks = Math.max(0, peers.honestHeight() - head.header().height());
             certifier.resumeAt(head.header(), head.nextRoster());
         }
     }
