@@ -63,6 +63,16 @@ class FailedSeedsTest {
     }
 
     @Test
+    void seed8111414BlocksWaitBehindLongChunksOnThinLinks() {
+        passesWithHardships(8_111_414, "1.682 s to 2.328 s");
+    }
+
+    @Test
+    void seed8113808ARestorationTakesLongerThanTheReplayLimit() {
+        passesWithHardships(8_113_808, "6.097 s to 6.687 s");
+    }
+
+    @Test
     void seed360020OneNodeKeepsRefusingALibraryWhoseOtherRequestsWereLost() {
         Plan plan = RandomPlan.of(360_020, OptionalInt.empty()).with(ClientKind.LIBRARY);
 

@@ -74,7 +74,7 @@ class ForwarderTest {
     void carryingPartOfABatchIsNotDelivering() {
         carries(FORWARDEE, forwardAllThatFits().getFirst().items().subList(0, 1));
 
-        node.pass(900);
+        node.pass(node.peers.get(FORWARDEE).roundTripMillis() + QUEUED_MILLIS + 1);
         othersCarry();
 
         assertThat(delivered).isEmpty();
