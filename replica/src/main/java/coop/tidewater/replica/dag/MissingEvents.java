@@ -320,7 +320,7 @@ final class MissingEvents {
 
     /** Sends the pulls that are due, and returns when the next may be. */
     long tick() {
-        long nextMillis = fetcher.tick(sendQueue.link().isCongested());
+        long nextMillis = fetcher.tick();
         unsent.forEach((peer, requests) -> requests.stream()
                 .gather(Gatherers.windowFixed(Message.Pull.MAX_WANTS))
                 .forEach(some -> sendQueue.send(peer, new Message.Pull(roster.epoch(), some))));

@@ -206,17 +206,8 @@ public final class Fetcher<K> {
 
     /** Asks for what is due, and returns when the next item will be. */
     public long tick() {
-        return tick(false);
-    }
-
-    /** @param isCongested whether this node's own link is the cause of delays, so that asking again would only add to them */
-    public long tick(boolean isCongested) {
         while (!schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis()) {
             Request request = schedule.first();
-            if (isCongested && request.asked != null && clock.nowMillis() - request.askedMillis < STALL_MILLIS) {
-                reschedule(request, SWEEP_MILLIS);
-                continue;
-            }
             giveUpOn(request);
             reschedule(request, Math.max(1, tryAgain(request)));
         }
