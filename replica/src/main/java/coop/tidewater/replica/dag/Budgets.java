@@ -38,11 +38,10 @@ final class Budgets {
         sponsored = Stream.generate(TokenBucket::new).limit(rosterSize).toList();
     }
 
+    /** What a creator has saved shrinks with its pace, or it could spend all of that on events that never enter the graph. */
     boolean canPayOwn(int creator) {
-        double perSecond = PACE_SLACK * eventsPerSecond;
-        return own.get(creator)
-                        .refill(clock.nowMillis(), perSecond / slowdown.ofCreator(creator), SAVED_SECONDS * perSecond)
-                > 0;
+        double perSecond = PACE_SLACK * eventsPerSecond / slowdown.ofCreator(creator);
+        return own.get(creator).refill(clock.nowMillis(), perSecond, SAVED_SECONDS * perSecond) > 0;
     }
 
     void payOwn(CompactEvent event) {

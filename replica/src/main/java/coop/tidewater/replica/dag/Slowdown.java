@@ -44,9 +44,12 @@ public final class Slowdown {
         created.add(event.creator(), event.creator() == self ? event.round() : undecidedRoundOf(event), weight);
     }
 
-    /** An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full pace. */
+    /**
+     * An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full
+     * pace. It counts twice, since it also holds requests for its parents open.
+     */
     void buffered(int creator, int change) {
-        created.addUntilFurtherNotice(creator, creator == self ? 0 : change);
+        created.addUntilFurtherNotice(creator, creator == self ? 0 : 2 * change);
     }
 
     void sponsored(int sponsor, EventRef event, int weight) {
