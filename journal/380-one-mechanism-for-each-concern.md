@@ -31,7 +31,7 @@ same now share one of five time scales, so their values moved a little.
 All of these were mine, and all were found by tests, seeds or a second reader.
 
 1. **One estimate of the link is not one speed of regrowth.** With the pulls' quota following the estimate, liars used each gain at once and thin links swung to a stall (`ThinLinksTest`). The quota now grows back ten times more slowly.
-2. **Passing holders all the way down at once** cost more than the events did: 300 simulated nodes under `fork` ran at a tenth of their speed. It is now one step on arrival, and a sweep from the top.
+2. **Passing holders all the way down at once** cost more than the events did: 300 simulated nodes under `fork` ran at half their speed. It is now one step on arrival, and a sweep from the top.
 3. **A sponsor that came late was not passed down,** and a forker could stall a node for ever (seed 87). [391](391-an-attack-on-the-changes.md) has its twin and five more holes.
 4. **Buffered events did not count towards the slowdown.** A test failed, and passed again when an unrelated change shifted its run. On the failing run the buffer was still growing after two minutes, so the fault was real, and was mended on that run.
 5. **Alerting a peer to a fork only after two rounds.** Under a fork bomb rounds take seconds, so unaware nodes went on building on forkers. At 300 nodes 225,000 actions piled up, against 150,000 before. The alert goes by time again, and only the penalty by rounds.
