@@ -61,6 +61,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     private final Certifier certifier;
     private final Mempool mempool;
     private final Peers peers;
+    private final LinkEstimate link;
     private final SignatureChecks signatures;
     private final Effects effects;
     private final Clock clock;
@@ -69,6 +70,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     /** Absent if this node has no seat. */
     private final @Nullable EventCreator creator;
 
+    private final ArrayDeque<EventRef> unorderedOwn = new ArrayDeque<>();
     private long certifiedRound = -1;
     private long coinFlips;
     private long staleEvents;
@@ -91,6 +93,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         this.certifier = certifier;
         this.mempool = mempool;
         this.peers = peers;
+        this.link = sendQueue.link();
         this.signatures = signatures;
         this.effects = effects;
         this.clock = clock;
@@ -107,7 +110,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         gossip = new Gossip(roster, graph, tips, certifier, peers, sendQueue, clock, counters, guard::signedRound);
         vouching = new Vouching(roster, pace, graph, tips, certifier, peers, effects, clock, counters);
         forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
-        pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, sendQueue.link(), clock);
+        pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, link, clock);
         creator = certifier.isSeated()
                 ? new EventCreator(self, pace, graph, tips, certifier, guard, pacer, durability, counters, this)
                 : null;
@@ -238,6 +241,10 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         mempool.uplink().pushesTo(listeners, tips.countFrom(own.round() - FRESH_ROUNDS));
         vouching.justMade(own);
         buffer.recover(own);
+        long lateRound = graph.decidedRound() - FRESH_ROUNDS - 1;
+        unorderedOwn.removeIf(ref -> ref.round() < lateRound - FRESH_ROUNDS - 1);
+        link.sawOwnEvents(!unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound);
+        unorderedOwn.addLast(own.ref());
     }
 
     void sweep(BlockSync blockSync) {
@@ -284,6 +291,11 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
             counters.add(graph.wasDecidedLate(round.round()) ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
             vouching.ordered(round);
             certifier.ordered(round);
+            for (Event event : round.events()) {
+                if (event.creator() == self) {
+                    unorderedOwn.remove(event.ref());
+                }
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.create.DoubleSignGuard;
+import coop.tidewater.replica.dag.NextEpochEvents;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -72,6 +73,7 @@ public final class Replica {
     private final SnapshotSync snapshotSync;
     private final ChunkFetcher chunks;
     private final SyncServer syncServer;
+    private final NextEpochEvents nextEpochEvents = new NextEpochEvents();
 
     /** Events from the log that belong to epochs which the ledger has not reached again yet. */
     private final List<Event> logged;
@@ -130,7 +132,12 @@ public final class Replica {
         }
         switch (message) {
             case Vouch vouch -> epoch.vouching.receive(peer, vouch);
-            case CompactEvent event -> epoch.receive(peer, event);
+            case CompactEvent event -> {
+                if (event.epoch() == epoch.roster.epoch() + 1 && epoch.roster.creatorOf(peer) >= 0) {
+                    nextEpochEvents.keep(peer, event, epoch.roster.size());
+                }
+                epoch.receive(peer, event);
+            }
             case Message.ForkAlert alert -> epoch.buffer.alerted(peer, alert.proof());
             case Message.Pull pull -> epoch.gossip.serve(peer, pull);
             case Message.Status status -> receiveStatus(peer, status);
@@ -282,6 +289,7 @@ public final class Replica {
         epoch = beginEpoch(sawItEnd && ended.guard.wasOpenBy(last.round()));
         // The ended epoch's proofs of forks may not have been ordered.
         epoch.forks.inheritFrom(ended.forks);
+        nextEpochEvents.handOver(epoch::receive);
         peers.seated().forEach(peer -> epoch.greet(peer.id));
     }
 

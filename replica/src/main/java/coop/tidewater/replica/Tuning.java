@@ -114,7 +114,7 @@ public final class Tuning {
     /** Shares are kept this far beyond the newest certified block, and blocks are asked for as many times over as there are stretches. */
     public static final int BLOCKS_AHEAD = 256;
 
-    /** The room for each kind of data that cannot be checked yet: slices, and blocks out of order. */
+    /** The room for each kind of data that cannot be checked yet: slices, blocks out of order, the next epoch's events. */
     public static final int UNCHECKED_BYTES = 64 << 20;
 
     // The graph.

@@ -111,7 +111,7 @@ public final class EventBuffer {
         boolean tellsMore = copy != null && copy.isCompact() && event.wholeEvent() != null;
         if (graph.find(ref) != null || (copy != null && !tellsMore)) {
             counters.add(Mark.EVENTS_DUPLICATE);
-            if (isPushed(sender, ref) && pushes.add(event, clock.nowMillis())) {
+            if (isPushed(sender, ref) && pushes.add(event, false, clock.nowMillis())) {
                 cameInTurnAfterAll(ref, copy);
             }
         } else if (reputation.isSuspect(sender, Role.SENDER) || !EventLimits.allow(event, roster.size())) {
@@ -173,7 +173,7 @@ public final class EventBuffer {
         } else if (isSigned(sender, event)) {
             charge(event, paysItself, sponsor);
             listener.arrived(sender, event);
-            boolean isInTurn = isPushed && pushes.add(event, clock.nowMillis());
+            boolean isInTurn = isPushed && pushes.add(event, rival != null, clock.nowMillis());
             take(new BufferedEvent(event, sender, sponsor < 0 ? creator : sponsor, clock.nowMillis(), !isInTurn));
         }
     }
@@ -294,7 +294,7 @@ public final class EventBuffer {
                 areAllKnown &= parents[i] != null;
                 continue;
             }
-            EventRef named = whole != null ? whole.parents().get(i) : null;
+            EventRef named = whole != null ? whole.parents().get(i) : likeliestForkIn(slot);
             parents[i] = named == null ? graph.firstRef(slot) : graph.holds(named) ? named : null;
             if (parents[i] == null
                     && (!await(named == null ? EventRequest.any(slot) : EventRequest.exactly(named), child)
@@ -314,6 +314,11 @@ public final class EventBuffer {
         }
         wantInFullIf(event == null, child);
         return event;
+    }
+
+    private @Nullable EventRef likeliestForkIn(long slot) {
+        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
+        return pushed != null && graph.find(pushed) != null ? pushed : null;
     }
 
     /** Only the full form tells the hash of a parent that was dropped, or of one in a slot that is forked. */
@@ -396,6 +401,7 @@ public final class EventBuffer {
                 dropped++) {
             graph.eventsOf(dropped).forEach(event -> pruned.put(event.ref().packedSlot(), event.ref()));
         }
+        pushes.forgetBelow(floor);
         int held = graph.size();
         graph.certifiedThrough(round);
         counters.add(Mark.EVENTS_PRUNED, held - graph.size());

@@ -11,6 +11,7 @@
  * Tips                         each creator's newest event, and whether to build on it
  * ForkDetector                 what is done about a proved fork
  * Gossip, Relays, ServeQuota   what peers are told, and how much they may pull
+ * NextEpochEvents              what peers send who are an epoch ahead
  * DrawTickets                  the tickets of an election that stays open
  * </pre>
  */
