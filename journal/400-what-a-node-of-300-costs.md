@@ -46,6 +46,26 @@ So the replica's thread and the pauses fell by a tenth, and the simulator's `Cos
 the time to apply a block**, so that cost stays at 6 µs. Threads that were not changed took 5% more in the later runs; no figure is corrected for that.
 This node has an eighth of the clients. Its applying stage includes the signatures that are still unchecked, which may be what fills it.
 
+## Against the starting point
+
+`peak.json --nodes 300 --real-nodes 1 --node-cores 4 --wan --state-gb 2`, in turn on one quiet machine of 32 cores. Every run receipted all 5,117,499 actions
+and kept every promise. Much else lies between the two commits: quotas, the fair door, the beat. The played nodes' waits are modelled.
+
+| | Cores | Replica | Links | Signatures | Applier + helpers | p50 / p99 / max ms |
+|---|---|---|---|---|---|---|
+| `b8db2d5` | 2.76 | 0.48 | 0.33 | 0.85 | 0.20 + 0.06 | 774 / 1,376 / 1,933 |
+| `6133bf8` | 2.86 | 0.43 | 0.34 | 0.89 | 0.21 + 0.15 | 786 / 1,004 / 1,417 |
+| `b8db2d5` | 2.61 | 0.46 | 0.33 | 0.84 | 0.19 + 0.06 | 741 / 1,057 / 1,507 |
+| `6133bf8` | 2.59 | 0.38 | 0.31 | 0.84 | 0.18 + 0.13 | 762 / 938 / 1,188 |
+| `b8db2d5` | 2.67 | 0.49 | 0.33 | 0.84 | 0.20 + 0.06 | 762 / 1,262 / 1,786 |
+| `6133bf8` | 2.67 | 0.40 | 0.32 | 0.85 | 0.19 + 0.14 | 774 / 971 / 1,589 |
+
+The medians are 2.671 and 2.674 cores: what the replica's thread saves, the applier's helpers spend. The whole run, the runner's setting up and checking included, took 241 s instead of 214.
+
+**With every quota full** (`6133bf8`, once, with `--full-quotas --node-heap-mb 4096 --state-gb 0.2 --time-factor 0.4`) the node receipted 39,275 of the 39,966 a second
+offered in the peak, and in the end all 2,046,788, with p50 / p99 of 836 / 1,180 ms. None was refused for quota, and every promise was kept. It used 3.27 cores and was stopped 2.9% of the time.
+A limit of 180 s ended the runner after it had written that report, so its own exit code was not seen.
+
 ## Wrong guesses
 
 - Fewer references and fewer passes were expected to halve `Hashgraph.add`. In a throwaway loop it went from 27-34 to 19-31 µs, which is within that machine's noise.
