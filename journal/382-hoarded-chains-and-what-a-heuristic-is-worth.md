@@ -32,3 +32,7 @@ Pulling a *forker's* chain at once lost: the sooner a fork bomb is in, the more 
 | pushing to laggards last | `slow-third` at 300, p99 | 3,047; 3,047 | deleted |
 | the penalty for an event that the round overtook | `fork`, `liars`, `fork-bomb` | no worse | deleted |
 | slowing with the processor | `peak` at 300, p99 | 1,245; 1,163 | kept for overload, which no scenario has yet |
+
+Three more were tried as a group: cutting the link's estimate when the node's own events are ordered late, keeping the next epoch's early events, and guessing which branch
+a compact event means. At 300 nodes, `peak` and `fork-bomb` were within 4% without them, so `c3f24eb` deleted them. That was a wrong guess: `liars` at 31 nodes then had
+a healthy p99 of 2,572 instead of 1,638, and they came back. Which of the three it needs was not found out.

@@ -45,6 +45,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [230](230-two-ways-round-the-toll.md) Two ways round the toll
 - [232](232-a-share-that-is-owed.md) A share that is owed
 - [382](382-hoarded-chains-and-what-a-heuristic-is-worth.md) Hoarded chains, and what each heuristic is worth
+- [383](383-what-twenty-thousand-seeds-found.md) What 20,000 seeds found, and a stall that is not mended
 
 ## Signatures
 
