@@ -1,7 +1,5 @@
 package coop.tidewater.replica.host;
 
-import coop.tidewater.replica.verify.Vouching;
-
 /**
  * How eagerly a node gossips. Nodes may differ in all of this and still agree.
  *
@@ -10,7 +8,7 @@ import coop.tidewater.replica.verify.Vouching;
  * @param heartbeatMillis that time when idle
  * @param pullDelayMillis how long a missing parent may still be on its way before it is asked for
  * @param uplinkBytesPerSecond what the node may send to its peers
- * @param sharesChecking whether it takes part in {@link Vouching}, or checks every signature itself
+ * @param sharesChecking whether it takes part in vouching, or checks every signature itself
  */
 public record Pace(
         int maxOtherParents,

@@ -15,7 +15,6 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
-import coop.tidewater.replica.Effects;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -215,7 +214,7 @@ public sealed interface Message
 
     /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty, unless a later one replaces it. */
     sealed interface Request extends Message {
-        /** It reads the disk, so the replica leaves this to {@link Effects#serve}. */
+        /** It reads the disk, so the replica leaves this to {@code Effects.serve}. */
         Answer answerFrom(Donor ledger);
     }
 
