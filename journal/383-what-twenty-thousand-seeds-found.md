@@ -14,10 +14,16 @@ Printing what its peers were asked, and what they sent, showed three causes.
 The last could have happened in earnest: the limit is 26 s of the peak, and a wiped node with full quotas has taken 39 s.
 All three pass with the mends (`9996046`, `d2d4805`), and so did 20,000 more fresh seeds. But a seed's run shifts with any change, and the first two mends have no test of their own.
 
+Of another 20,000 at `22259ca`, two failed: 9501086 and 9503582. Both plans give every link a queue of 1.5 to 2.7 MB for good, and both have long posts. The node orders and serves, but never gets
+its older posts, apparently because a page is longer than the queue. Real queues hold 8 MiB, and the longest page is 4.3 MB. **It is not mended.** Pages should go in slices, as blocks do.
+
 ## A flood that outgrew its test
 
 `aFloodOfEventsIsCutToItsCreatorsBudget` allows twice the events of a healthy run, 1,484. After a small change to the simulator's costs it had 1,779: the liars spent seven seconds' savings
 on events that could only wait. With savings that shrink as the slowdown sets in it had 1,531, and with waiting events counted twice it passes (`0dc54f7`).
+
+That was too blunt. An attack on it found that an honest chain which the others get only after a long open election then counted double against their own: at the pace of 300 nodes,
+rounds resumed after 150 s instead of 22. Now only what waits *beyond* the honest count is counted twice, which gave 22 again. That case has no test yet.
 
 ## Liars at a change of epoch, at 300 nodes
 

@@ -23,6 +23,7 @@ public final class Slowdown {
     private final LongSupplier decidedRound;
     private final UndecidedEvents created;
     private final UndecidedEvents sponsored;
+    private final int[] waiting;
 
     /** @param self this node's place in the roster, or -1 */
     public Slowdown(int rosterSize, int tolerated, int self, int usualEventMillis, LongSupplier decidedRound) {
@@ -32,6 +33,7 @@ public final class Slowdown {
         this.decidedRound = decidedRound;
         this.created = new UndecidedEvents(rosterSize);
         this.sponsored = new UndecidedEvents(rosterSize);
+        this.waiting = new int[rosterSize];
     }
 
     /**
@@ -44,12 +46,12 @@ public final class Slowdown {
         created.add(event.creator(), event.creator() == self ? event.round() : undecidedRoundOf(event), weight);
     }
 
-    /**
-     * An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full
-     * pace. It counts twice, since it also holds requests for its parents open.
-     */
+    /** An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full pace. */
     void buffered(int creator, int change) {
-        created.addUntilFurtherNotice(creator, creator == self ? 0 : 2 * change);
+        if (creator != self) {
+            created.addUntilFurtherNotice(creator, change);
+            waiting[creator] += change;
+        }
     }
 
     void sponsored(int sponsor, EventRef event, int weight) {
@@ -63,13 +65,16 @@ public final class Slowdown {
 
     /**
      * For a creator's budget. What more creators have reached than can lie is an honest count, and is free: a node that
-     * comes back into a long election must take the others' events faster than they were made.
+     * comes back into a long election must take the others' events faster than they were made. Beyond that count, an
+     * event that waits counts twice, since it also holds requests for its parents open.
      */
     double ofCreator(int creator) {
         int count = created.of(creator, decidedRound.getAsLong());
-        return count <= freeEvents
-                ? 1
-                : stretch(count - created.reachedByMoreThan(tolerated, decidedRound.getAsLong()));
+        if (count + waiting[creator] <= freeEvents) {
+            return 1;
+        }
+        int excess = count - created.reachedByMoreThan(tolerated, decidedRound.getAsLong());
+        return stretch(excess + Math.clamp(excess, 0, waiting[creator]));
     }
 
     /**
