@@ -16,6 +16,7 @@ All three pass with the mends (`9996046`, `d2d4805`), and so did 20,000 more fre
 
 Of another 20,000 at `22259ca`, two failed: 9501086 and 9503582. Both plans give every link a queue of 1.5 to 2.7 MB for good, and both have long posts. The node orders and serves, but never gets
 its older posts, apparently because a page is longer than the queue. Real queues hold 8 MiB, and the longest page is 4.3 MB. **It is not mended.** Pages should go in slices, as blocks do.
+A further 20,000 at `4875078` all passed, but these two still fail there.
 
 ## A flood that outgrew its test
 
