@@ -2,6 +2,8 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
@@ -73,6 +75,45 @@ public final class Tricks {
             @Override
             public boolean answersClients() {
                 return false;
+            }
+        };
+    }
+
+    /** Shows everyone its witnesses, and one peer alone the events that endorse others', so that this one counts earlier than the rest. */
+    public static Middleman endorseOnlyTo(Insider insider, int confidant) {
+        return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (peer == confidant
+                        || !(message instanceof CompactEvent event && insider.isOwn(event.ref()))
+                        || event.ref().index() == 0) {
+                    links.pass(peer, message);
+                }
+            }
+        };
+    }
+
+    /** Sends witnesses of rounds that have not begun, in place of its events. They never enter a graph, but they do arrive. */
+    public static Middleman announceRounds(Insider insider, int roundsAhead) {
+        return new Middleman() {
+            private long announcedRound;
+
+            @Override
+            public void logged(Event event) {
+                int self = insider.roster().creatorOf(insider.self());
+                if (self >= 0 && event.round() + roundsAhead > announcedRound) {
+                    announcedRound = event.round() + roundsAhead;
+                    insider.sendToAll(CompactEvent.whole(insider.sign(
+                            new Slot(self, announcedRound, 0),
+                            List.of(),
+                            Math.max(0, insider.clock().wallMillis()),
+                            Payload.EMPTY)));
+                }
+            }
+
+            @Override
+            public boolean gagsReplica() {
+                return true;
             }
         };
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.liar;
 
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
@@ -24,7 +26,13 @@ public enum Twist {
     BACKDATED,
     FALSE_CLOCK,
     /** It has the signature of the event with its payload, but comes without. */
-    PAYLOAD_WITHHELD;
+    PAYLOAD_WITHHELD,
+    /** It has a made-up ticket, low enough to win most draws. */
+    FALSE_TICKET,
+    /** It leaves out some parents, so that the versions of one slot endorse differently. */
+    FEWER_ENDORSEMENTS;
+
+    private static final int TICKETS_TRIED = 32;
 
     /** Floors trail the highest round by the depth and about this much. */
     private static final int MAX_CERTIFYING_ROUNDS = 5;
@@ -62,7 +70,34 @@ public enum Twist {
                         event.timeMillis(),
                         Payload.EMPTY,
                         _ -> event.signature());
+            case FALSE_TICKET ->
+                Event.create(
+                        insider.network(),
+                        event.epoch(),
+                        event.slot(),
+                        event.parents(),
+                        event.timeMillis(),
+                        Stream.generate(() -> madeUpTicket(random))
+                                .limit(TICKETS_TRIED)
+                                .min(Comparator.comparing(DrawTicket::lot)),
+                        event.payload(),
+                        insider::sign);
+            case FEWER_ENDORSEMENTS ->
+                insider.sign(
+                        event.slot(),
+                        event.parents().stream()
+                                .filter(parent ->
+                                        event.slot().isWitness() || insider.isOwn(parent) || random.nextBoolean())
+                                .toList(),
+                        event.timeMillis(),
+                        event.payload());
         };
+    }
+
+    private static DrawTicket madeUpTicket(RandomGenerator random) {
+        var bytes = new byte[BlsSignature.BYTES];
+        random.nextBytes(bytes);
+        return new DrawTicket(BlsSignature.of(bytes));
     }
 
     private static Event inRound(long round, Event event, Insider insider) {

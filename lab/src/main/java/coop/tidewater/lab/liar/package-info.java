@@ -3,7 +3,8 @@
  *
  * <pre>
  * A liar's means   Middleman, Insider, Impostor, Ghostwriter, Stash
- * Lies to peers    Forker, Twist, ForkBomb, Forger, Withholder, Hoarder, Antiquarian, WitnessTimer, Flooder, Tricks
+ * Lies to peers    Forker, Twist, ForkBomb, Forger, Withholder, Hoarder, Antiquarian, Flooder, Tricks
+ * Lies of timing   Dawdler, Sprinter, WitnessTimer
  * Lies to clients  Swindle
  * The network      VoteSplitter
  * A real process   LyingNode, Order, FalseClock

@@ -20,6 +20,10 @@ record Dice(RandomGenerator random) {
         return values[random.nextInt(values.length)];
     }
 
+    <T> T oneOf(T[] values) {
+        return values[random.nextInt(values.length)];
+    }
+
     /** Each order of magnitude is as likely as the next. */
     double scale(double least, double most) {
         return least * StrictMath.pow(most / least, random.nextDouble());

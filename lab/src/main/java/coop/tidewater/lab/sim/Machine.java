@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class Machine implements Clock {
     private int reasonsToBeDown = 1;
     private int reasonsToBeFrozen;
     private long clockOffsetMillis;
+    private LongUnaryOperator clockErrorMillis = _ -> 0;
 
     Machine(World world, int id, Actor actor, SplittableRandom random, NodeLog log, NodeLedger ledger) {
         this(world, StandInSigner.seatOf(id), actor, random, world.network().plug(actor, random.split()), log, ledger);
@@ -248,6 +250,11 @@ final class Machine implements Clock {
         clockOffsetMillis += millis;
     }
 
+    /** @param errorMillis by the true time, on top of any offset */
+    void unsettleClock(LongUnaryOperator errorMillis) {
+        clockErrorMillis = errorMillis;
+    }
+
     void corrupt(Middleman liar) {
         middleman.end();
         middleman = liar;
@@ -286,7 +293,10 @@ final class Machine implements Clock {
 
     @Override
     public long wallMillis() {
-        return world.genesis().timeMillis() + nowMillis() + clockOffsetMillis;
+        return world.genesis().timeMillis()
+                + nowMillis()
+                + clockOffsetMillis
+                + clockErrorMillis.applyAsLong(nowMillis());
     }
 
     Optional<SimulatedNode> process() {

@@ -75,7 +75,7 @@ record RandomLies(Dice dice, int nodes, long endMicros, boolean timesWitnesses) 
         List<Integer> honest = dice.shuffled(nodes).stream()
                 .filter(node -> !liars.contains(node))
                 .toList();
-        Twist twist = Twist.values()[dice.from(1, Twist.values().length - 1)];
+        Twist twist = Twist.values()[dice.from(1, Twist.PAYLOAD_WITHHELD.ordinal())];
         Flooder.Kind flood = Flooder.Kind.values()[dice.from(0, Flooder.Kind.values().length - 1)];
         boolean toAll = dice.chance(0.5);
         int burst = dice.oneOf(1, 2, 8);
@@ -87,9 +87,7 @@ record RandomLies(Dice dice, int nodes, long endMicros, boolean timesWitnesses) 
             case 4 -> SimFault.Lie.of(new Fault.Withhold(), gang);
             case 5 -> SimFault.Lie.of(new Fault.Forge(), gang);
             case 6, 7 -> new Twins(gang, honest.subList(0, honest.size() / 2), dice.chance(0.3));
-            case 8, 9, 10 ->
-                new SimFault.Lie(
-                        gang, twist + (toAll ? " to all" : " to half"), insider -> Tricks.twist(insider, twist, toAll));
+            case 8, 9, 10 -> SimFault.Lie.of(twist, toAll, gang);
             case 11 ->
                 new SimFault.Lie(
                         gang,

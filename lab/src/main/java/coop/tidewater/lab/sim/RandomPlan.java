@@ -30,6 +30,17 @@ final class RandomPlan {
              "phases": [{"seconds": %d, "rate": %d}], "batches": [], "faults": []}
             """;
 
+    /**
+     * How much a plan may draw. A seed that has failed keeps the edition that it failed in, so a new kind of fault is drawn only in
+     * the {@link #NEWEST}, with dice of its own.
+     */
+    enum Edition {
+        BASIC,
+        /** With {@link RandomHardships} and timed witnesses. */
+        HARD,
+        NEWEST
+    }
+
     private final Dice dice;
     private final int nodes;
 
@@ -42,15 +53,15 @@ final class RandomPlan {
     }
 
     static Plan of(long seed, OptionalInt size) {
-        return new RandomPlan(seed, size).draw(seed, true);
+        return new RandomPlan(seed, size).draw(seed, Edition.NEWEST);
     }
 
-    /** As plans were drawn before there were {@link RandomHardships} and timed witnesses, for the seeds that failed then. */
-    static Plan basic(long seed) {
-        return new RandomPlan(seed, OptionalInt.empty()).draw(seed, false);
+    static Plan of(long seed, Edition edition) {
+        return new RandomPlan(seed, OptionalInt.empty()).draw(seed, edition);
     }
 
-    private Plan draw(long seed, boolean isHard) {
+    private Plan draw(long seed, Edition edition) {
+        boolean isHard = edition != Edition.BASIC;
         // A few runs outlast the longest of a node's own timeouts.
         int seconds = nodes <= 7 && dice.chance(0.03) ? dice.from(35, 60) : dice.from(4, 14);
         Workload workload = Workload.parse(String.format(
@@ -81,7 +92,13 @@ final class RandomPlan {
         } else {
             liars = lies.liars();
         }
-        faultWindows.addAll(hardships.withUnreformedLiars(lies.faultWindows(liars)));
+        List<Plan.FaultWindow> told = lies.faultWindows(liars);
+        if (edition == Edition.NEWEST) {
+            var pacing = new RandomPacing(new Dice(new SplittableRandom(seed * 31 + 4).split()), nodes, endMicros);
+            told = pacing.inPlaceOfSome(told);
+            faultWindows.addAll(pacing.clocks());
+        }
+        faultWindows.addAll(hardships.withUnreformedLiars(told));
         faultWindows.addAll(hardships.queueLimits());
         faultWindows.addAll(hardships.hostileMembers());
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();

@@ -2,6 +2,8 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.liar.Tricks;
+import coop.tidewater.lab.liar.Twist;
 import coop.tidewater.lab.liar.VoteSplitter;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
@@ -250,6 +252,11 @@ interface SimFault {
 
         static Lie of(Fault.Lie lie, List<Integer> gang) {
             return new Lie(gang, lie.toString(), insider -> Middleman.of(lie, gang, insider));
+        }
+
+        static Lie of(Twist twist, boolean toAll, List<Integer> gang) {
+            return new Lie(
+                    gang, twist + (toAll ? " to all" : " to half"), insider -> Tricks.twist(insider, twist, toAll));
         }
 
         @Override

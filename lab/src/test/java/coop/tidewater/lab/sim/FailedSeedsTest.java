@@ -3,8 +3,8 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.crowd.ClientKind;
+import coop.tidewater.lab.sim.RandomPlan.Edition;
 import coop.tidewater.replica.host.Counters.Mark;
-import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
  */
 class FailedSeedsTest {
     private static Result passes(long seed, String window) {
-        return passes(RandomPlan.basic(seed), window);
+        return passes(RandomPlan.of(seed, Edition.BASIC), window);
     }
 
     private static void passesWithHardships(long seed, String window) {
-        passes(RandomPlan.of(seed, OptionalInt.empty()), window);
+        passes(RandomPlan.of(seed, Edition.HARD), window);
     }
 
     private static Result passes(Plan plan, String window) {
@@ -74,7 +74,7 @@ class FailedSeedsTest {
 
     @Test
     void seed360020OneNodeKeepsRefusingALibraryWhoseOtherRequestsWereLost() {
-        Plan plan = RandomPlan.of(360_020, OptionalInt.empty()).with(ClientKind.LIBRARY);
+        Plan plan = RandomPlan.of(360_020, Edition.HARD).with(ClientKind.LIBRARY);
 
         assertThat(Simulation.run(plan, 1).violations()).isEmpty();
     }

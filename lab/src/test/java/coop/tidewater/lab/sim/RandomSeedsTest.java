@@ -52,6 +52,16 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("depth=8,"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));
+        for (String pacing : List.of(
+                "RestlessClocks",
+                "dawdling",
+                "sprinting",
+                "rounds early",
+                "endorsing only",
+                "FALSE_TICKET",
+                "FEWER_END")) {
+            assertThat(plans).as(pacing).anyMatch(plan -> plan.contains(pacing));
+        }
     }
 
     @Test
