@@ -40,7 +40,7 @@ export const ageWarning = (millis: number) =>
 export function operationWords(operation: Operation): string {
   switch (operation.kind) {
     case "transfer":
-      return `Pay ${credits(operation.amount)} to ${accountName(operation.recipient)}`;
+      return `Pay ${credits(operation.amount)} to ${accountName(operation.recipient)}${operation.reference ? ` for “${operation.reference}”` : ""}`;
     case "payBatch":
       return `Pay ${counted(operation.rows.length, "row")} of the run “${operation.run.name}”`;
     case "enrol":

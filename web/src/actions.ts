@@ -11,6 +11,7 @@ import {
   fixed,
   flag,
   list,
+  mapped,
   octet,
   plusOne,
   record,
@@ -22,6 +23,7 @@ import {
 
 export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
+export const MAX_REFERENCE_BYTES = 64;
 export const BATCH_ROWS = 256;
 const MAX_RUN_ROWS = 2n ** 22n;
 const MAX_RUN_NAME_BYTES = 100;
@@ -31,6 +33,15 @@ export const ROLES = ["invited", "member", "moderator", "admin"] as const;
 export type Role = (typeof ROLES)[number];
 
 const amount = where(varint, (credits) => credits >= 1n, "an amount must be at least 1");
+const reference = mapped(
+  where(
+    text,
+    (words) => new TextEncoder().encode(words).length <= MAX_REFERENCE_BYTES,
+    `a reference may take at most ${MAX_REFERENCE_BYTES} bytes`,
+  ),
+  (wire) => wire || undefined,
+  (words) => words ?? "",
+);
 const candidate = { seat: Seat, possession: BlsSignature };
 
 export const Change = union({
@@ -74,7 +85,7 @@ export const Rows = list(record({ recipient: varint, amount }));
 export type Row = Decoded<typeof Rows>[number];
 
 const AnyOperation = union({
-  transfer: [1, { recipient: varint, amount }],
+  transfer: [1, { recipient: varint, amount, reference }],
   enrol: [2, { newKey: NewKey }],
   rotateKey: [3, { newKey: NewKey }],
   createSpace: [4, { name: spaceName, open: flag }],

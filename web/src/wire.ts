@@ -37,7 +37,10 @@ export interface Codec<T> {
 
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
 type Fields = Record<string, Codec<unknown>>;
-type Values<F extends Fields> = { readonly [Name in keyof F]: Decoded<F[Name]> };
+type MayBeAbsent<F extends Fields> = { [Name in keyof F]: undefined extends Decoded<F[Name]> ? Name : never }[keyof F];
+type Values<F extends Fields> = { readonly [Name in Exclude<keyof F, MayBeAbsent<F>>]: Decoded<F[Name]> } & {
+  readonly [Name in MayBeAbsent<F>]?: Decoded<F[Name]>;
+};
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   const reader = new Reader(bytes);
@@ -160,7 +163,8 @@ export function record<F extends Fields>(fields: F): Codec<Values<F>> {
   const entries = Object.entries(fields);
   return {
     read: (reader) => Object.fromEntries(entries.map(([name, field]) => [name, field.read(reader)])) as Values<F>,
-    encode: (value) => concatBytes(...entries.map(([name, field]) => field.encode(value[name]))),
+    encode: (value) =>
+      concatBytes(...entries.map(([name, field]) => field.encode((value as Record<string, unknown>)[name]))),
   };
 }
 

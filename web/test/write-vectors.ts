@@ -28,7 +28,7 @@ const vector = (name: string, given: string | Uint8Array, result = REJECTED) => 
 async function actions() {
   const newKey = await provePossession(KEY);
   const operations: Operation[] = [
-    { kind: "transfer", recipient: 9n, amount: MAX_VARINT },
+    { kind: "transfer", recipient: 9n, amount: MAX_VARINT, reference: "Rent, flat 12 ✓" },
     { kind: "enrol", newKey },
     { kind: "rotateKey", newKey: await provePossession(KEY, 7n) },
     { kind: "createSpace", name: "\uFEFFGärten 🌱", open: true },
@@ -56,7 +56,8 @@ async function actions() {
     vector("a byte short", join.slice(0, -2)),
     vector("a byte over", `${join}00`),
     vector("an unknown operation", withOperation("7f02")),
-    vector("a transfer of nothing", withOperation("010900")),
+    vector("a transfer of nothing", withOperation("01090000")),
+    vector("a reference of 65 bytes", withOperation(`01090141${"78".repeat(65)}`)),
     vector("a flag of 2", withOperation("04014102")),
     vector("a name that is not UTF-8", withOperation("0403eda08001")),
     vector("a name of 101 bytes", withOperation(`0465${"41".repeat(101)}01`)),

@@ -17,7 +17,7 @@ const newKey = ({ key, secret }, account) =>
   join(key, sign(null, join(text('commons/new-key/1'), octet(account === undefined ? 0 : 1), varint(account ?? 0)), secret));
 
 export const operations = {
-  transfer: (recipient, amount) => join(octet(1), varint(recipient), varint(amount)),
+  transfer: (recipient, amount, reference = '') => join(octet(1), varint(recipient), varint(amount), text(reference)),
   enrol: (keys) => join(octet(2), newKey(keys)),
   rotateKey: (keys, account) => join(octet(3), newKey(keys, account)),
   createSpace: (name, open) => join(octet(4), text(name), octet(open ? 1 : 0)),

@@ -36,7 +36,7 @@ const change = (r) =>
 
 const operation = (r) =>
   oneOf(r, {
-    1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint() }),
+    1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
     2: () => ({ kind: 'enrol', key: r.hex(), possession: r.hex(64) }),
     3: () => ({ kind: 'rotateKey', key: r.hex(), possession: r.hex(64) }),
     4: () => ({ kind: 'createSpace', name: r.text(), open: r.flag() }),

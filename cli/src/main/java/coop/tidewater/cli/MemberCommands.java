@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** What a member does with an account. */
@@ -75,6 +76,12 @@ final class MemberCommands {
         @Parameters(index = "1", arity = "0..1", paramLabel = "CREDITS", description = "A whole number.")
         private @Nullable Long amount;
 
+        @Option(
+                names = "--reference",
+                paramLabel = "TEXT",
+                description = "What the payment is for, in at most 64 bytes. Anyone can read it, for ever.")
+        private String reference = "";
+
         @Mixin
         private RunOptions run;
 
@@ -84,10 +91,13 @@ final class MemberCommands {
                 throw new CommandException("name either an account and the credits, or only a .csv file");
             }
             if (amount == null) {
+                if (!reference.isEmpty()) {
+                    throw new CommandException("a run's name is the reference of all of its rows");
+                }
                 acting.perform(Sheet.ofPayments(Path.of(recipient)), run);
             } else {
                 run.requireNone();
-                acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount));
+                acting.perform(new Operation.Transfer(acting.wallet().account(recipient), amount, reference));
             }
         }
     }

@@ -128,7 +128,7 @@ class SharedVectorsTest {
 
     private static Operation operationCalled(String name) {
         return switch (name) {
-            case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE);
+            case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE, "Rent, flat 12 ✓");
             case "payBatch" ->
                 new PaymentRun(
                                 "Lo\u0308hne",

@@ -57,7 +57,8 @@ public final class Words {
     public static String of(Operation operation) {
         return switch (operation) {
             case Operation.Transfer transfer ->
-                "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient());
+                "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient())
+                        + (transfer.reference().isEmpty() ? "" : " for \"" + harmless(transfer.reference()) + "\"");
             case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(

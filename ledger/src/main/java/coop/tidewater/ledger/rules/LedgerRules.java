@@ -91,7 +91,8 @@ public final class LedgerRules {
 
     private Outcome perform(ActingAccount signer, Operation operation) {
         return switch (operation) {
-            case Operation.Transfer(long recipient, long amount) -> Outcome.of(transfer(signer, recipient, amount));
+            case Operation.Transfer(long recipient, long amount, String _) ->
+                Outcome.of(transfer(signer, recipient, amount));
             case Operation.PayBatch batch -> Outcome.of(payRuns.pay(signer, batch));
             case Operation.Enrol(NewKey newKey) -> enrol(signer, newKey.key());
             case Operation.RotateKey(NewKey newKey) -> Outcome.of(rotateKey(signer, newKey.key()));

@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.Problem;
@@ -53,7 +54,11 @@ final class OpenBlock {
                 .ifPresent(credit -> json.put("recipient", AccountName.of(credit.recipient()))
                         .put("amount", credit.amount()));
         switch (leaf.transaction()) {
-            case Action _ -> {}
+            case Action action -> {
+                if (action.operation() instanceof Operation.Transfer transfer) {
+                    json.put("reference", transfer.reference());
+                }
+            }
             case Payment payment -> json.put("run", payment.run()).put("row", payment.row());
             case Ruling ruling -> {
                 ruling.convicted().forEach(json.putArray("convicted")::add);

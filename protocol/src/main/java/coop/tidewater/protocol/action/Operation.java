@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
@@ -37,7 +38,7 @@ public sealed interface Operation {
     static Operation decode(Decoder in) {
         int kind = in.octet();
         return switch (kind) {
-            case 1 -> new Transfer(in.varint(), in.varint());
+            case 1 -> new Transfer(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES));
             case 2 -> new Enrol(NewKey.decode(in));
             case 3 -> new RotateKey(NewKey.decode(in));
             case 4 -> new CreateSpace(in.text(Space.MAX_NAME_BYTES), in.flag());
@@ -59,9 +60,19 @@ public sealed interface Operation {
         };
     }
 
-    record Transfer(long recipient, long amount) implements Operation {
+    /** @param reference what it is for, or empty. Anyone can read it, and it can never be erased. */
+    record Transfer(long recipient, long amount, String reference) implements Operation {
+        public static final int MAX_REFERENCE_BYTES = 64;
+
         public Transfer {
             require(amount > 0, "a transfer moves at least one credit");
+            require(
+                    reference.isEmpty() || reference.getBytes(UTF_8).length <= MAX_REFERENCE_BYTES,
+                    "a reference has at most 64 bytes");
+        }
+
+        public Transfer(long recipient, long amount) {
+            this(recipient, amount, "");
         }
 
         @Override
@@ -71,7 +82,7 @@ public sealed interface Operation {
 
         @Override
         public void encode(Encoder out) {
-            out.octet(1).varint(recipient).varint(amount);
+            out.octet(1).varint(recipient).varint(amount).text(reference);
         }
     }
 
@@ -290,6 +301,7 @@ public sealed interface Operation {
         }
 
         private static void encodeRow(Transfer row, Encoder out) {
+            require(row.reference().isEmpty(), "a run's name is the reference of all of its rows");
             out.varint(row.recipient()).varint(row.amount());
         }
     }

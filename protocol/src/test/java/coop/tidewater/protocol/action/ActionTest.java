@@ -20,7 +20,7 @@ class ActionTest {
 
     @Test
     void aTransferIsSmall() {
-        assertThat(transfer.bytes()).hasSize(112);
+        assertThat(transfer.bytes()).hasSize(113);
     }
 
     @Test
