@@ -73,6 +73,8 @@ export function operationWords(operation: Operation): string {
         : `Enact proposal ${operation.proposal}`;
     case "setPublicAddress":
       return "Change a node's public address";
+    case "attest":
+      return "Say how much an archive holds";
     case "dismissSteward":
       return `Dismiss the steward ${accountName(operation.account)}`;
     case "setFrozen":

@@ -44,6 +44,9 @@ const reference = mapped(
 );
 const candidate = { seat: Seat, possession: BlsSignature };
 
+/** The blocks up to a height, and so many full pages of posts. */
+export const Reach = record({ height: varint, pages: varint });
+
 export const Change = union({
   admit: [1, candidate],
   remove: [2, { seatId: varint }],
@@ -51,6 +54,9 @@ export const Change = union({
   issue: [4, { recipient: varint, amount }],
   setFrozen: [5, { account: varint, frozen: flag }],
   setBudget: [6, { coop: varint, budget: Budget }],
+  setArchive: [20, { account: varint, address: text }],
+  requireArchives: [21, { count: varint }],
+  releaseHistory: [22, {}],
 });
 
 const spaceName = where(
@@ -103,6 +109,7 @@ const AnyOperation = union({
   setFrozen: [16, { account: varint, frozen: flag }],
   payBatch: [17, { run: RunId, index: varint, path: Path, rows: Rows }],
   setPublicAddress: [18, { address: publicAddress }],
+  attest: [40, { held: Reach }],
 });
 export type Operation = Decoded<typeof AnyOperation>;
 export type PayBatch = Operation & { kind: "payBatch" };
@@ -185,6 +192,9 @@ export const VERDICTS = [
   "operator account",
   "run differs",
   "already paid",
+  "not an archive",
+  "beyond the history",
+  "coop has an archive",
 ] as const;
 export type Verdict = (typeof VERDICTS)[number];
 

@@ -1,10 +1,17 @@
 /** What a co-op and its accounts may consume, and have consumed (PROTOCOL.md, section 6; QUOTAS.md). */
 import { choice, type Decoded, flag, record, varint } from "./wire.ts";
 
-const Quota = choice(["memory", "business", "personal", "failures", "reserve"] as const);
+const Quota = choice(["memory", "business", "personal", "failures", "reserve", "posts", "history"] as const);
 const Limit = record({ bytes: varint, refillPerHour: varint });
 
-export const Budget = record({ weight: varint, memory: varint, business: Limit, personal: Limit });
+export const Budget = record({
+  weight: varint,
+  memory: varint,
+  business: Limit,
+  personal: Limit,
+  posts: varint,
+  history: varint,
+});
 
 export const Usage = record({
   second: varint,
@@ -18,6 +25,7 @@ export const Usage = record({
 export const Coop = record({
   budget: Budget,
   usage: Usage,
+  unarchived: record({ posts: varint, history: varint, talliedPosts: varint, talliedHistory: varint }),
   heaviest: record({ account: varint, quota: Quota, percent: varint, time: varint }),
 });
 export type Coop = Decoded<typeof Coop>;

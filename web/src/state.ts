@@ -1,5 +1,5 @@
 /** The records that a read can prove (PROTOCOL.md, section 6). */
-import { Change, ROLES, type Role, RunId } from "./actions.ts";
+import { Change, Reach, ROLES, type Role, RunId } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
 import { Usage } from "./quotas.ts";
@@ -137,5 +137,11 @@ export const Governance = record({
   convictions: list(record({ seatId: varint, nodeKey: Key, height: varint, time: varint })),
   lastSuspensionTime: varint,
   paymentsBusyUntilMicros: varint,
+  archives: record({
+    required: varint,
+    listed: list(record({ account: varint, address: text, attested: Reach, time: varint })),
+    released: Reach,
+    tallied: Reach,
+  }),
 });
 export type Governance = Decoded<typeof Governance>;

@@ -63,9 +63,18 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     stretches: [{ length: 6n, page: 0n, bytes: 3n }],
     ranges: [{ from: 9n, until: 10n }],
   };
+  const nothing = { height: 0n, pages: 0n };
   const usage = { second: TIME / 1000n, memory: 24n, business: 300n, personal: 200n, failures: 0n, reserve: 0n };
   const limit = { bytes: 1_000_000n, refillPerHour: 3_600n };
-  const budget = { weight: 3n, memory: 500_000n, business: limit, personal: limit };
+  const budget = {
+    weight: 3n,
+    memory: 500_000n,
+    business: limit,
+    personal: limit,
+    posts: 2_000_000n,
+    history: 6_000_000n,
+  };
+  const unarchived = { posts: 200n, history: 300n, talliedPosts: 0n, talliedHistory: 100n };
   const account = {
     key: KEY.publicKey,
     coop: 0n,
@@ -90,6 +99,12 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     convictions: [],
     lastSuspensionTime: 0n,
     paymentsBusyUntilMicros: 0n,
+    archives: {
+      required: 3n,
+      listed: [{ account: 1n, address: "https://archive.example.coop", attested: nothing, time: 0n }],
+      released: nothing,
+      tallied: nothing,
+    },
   };
   return {
     accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
@@ -99,7 +114,9 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
       Post.encode({ ...post, previous: 0n, bodyHash: hash(utf8("The beans are up")) }),
     ],
     governance: [Governance.encode({ roster, supply: 2n ** 60n + 31n, operators, ...council })],
-    coops: [Coop.encode({ budget, usage, heaviest: { account: 1n, quota: "personal", percent: 2n, time: TIME } })],
+    coops: [
+      Coop.encode({ budget, usage, unarchived, heaviest: { account: 1n, quota: "personal", percent: 2n, time: TIME } }),
+    ],
     numberPages: [NumberPage.encode([{ from: 2n, until: 5n }])],
     runs: RUNS.map(RunRecord.encode),
   };

@@ -21,7 +21,8 @@ export const genesis = (r) =>
   }));
 
 const limit = (r) => ({ bytes: r.varint(), refillPerHour: r.varint() });
-const budget = (r) => ({ weight: r.varint(), memory: r.varint(), business: limit(r), personal: limit(r) });
+const budget = (r) => ({ weight: r.varint(), memory: r.varint(), business: limit(r), personal: limit(r), posts: r.varint(), history: r.varint() });
+const reach = (r) => ({ height: r.varint(), pages: r.varint() });
 const usage = (r) => ({ second: r.varint(), memory: r.varint(), business: r.varint(), personal: r.varint(), failures: r.varint(), reserve: r.varint() });
 
 const change = (r) =>
@@ -32,6 +33,9 @@ const change = (r) =>
     4: () => ({ kind: 'issue', recipient: r.varint(), amount: r.varint() }),
     5: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     6: () => ({ kind: 'setBudget', coop: r.varint(), budget: budget(r) }),
+    20: () => ({ kind: 'setArchive', account: r.varint(), address: r.text() }),
+    21: () => ({ kind: 'requireArchives', count: r.varint() }),
+    22: () => ({ kind: 'releaseHistory' }),
   });
 
 const operation = (r) =>
@@ -52,6 +56,7 @@ const operation = (r) =>
     14: () => ({ kind: 'enact', proposal: r.varint(), change: change(r) }),
     15: () => ({ kind: 'dismissSteward', account: r.varint() }),
     16: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
+    40: () => ({ kind: 'attest', ...reach(r) }),
     17: () => ({
       kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
       rows: r.list(() => ({ recipient: r.varint(), amount: r.varint() })),
@@ -131,6 +136,10 @@ export const records = {
     convictions: r.list(() => ({ seatId: r.varint(), nodeKey: r.hex(), height: r.varint(), time: r.varint() })),
     lastSuspensionTime: r.varint(),
     paymentsBusyUntilMicros: r.varint(),
+    archives: {
+      required: r.varint(), listed: r.list(() => ({ account: r.varint(), address: r.text(), attested: reach(r), time: r.varint() })),
+      released: reach(r), tallied: reach(r),
+    },
   }),
 };
 

@@ -34,12 +34,20 @@ final class BudgetOptions {
     @Option(names = "--personal-per-hour", paramLabel = SIZE, description = "How fast that refills.")
     private @Nullable String personalPerHour;
 
+    @Option(names = "--posts", paramLabel = SIZE, description = "What nodes hold of its posts that are not archived.")
+    private @Nullable String posts;
+
+    @Option(names = "--history", paramLabel = SIZE, description = "The same for all of its other actions.")
+    private @Nullable String history;
+
     Budget applyTo(Budget present) {
         var changed = new Budget(
                 requireNonNullElse(weight, present.weight()),
                 changed(present.memory(), memory, null),
                 changed(present.business(), business, businessPerHour),
-                changed(present.personal(), personal, personalPerHour));
+                changed(present.personal(), personal, personalPerHour),
+                changed(present.posts(), posts, null),
+                changed(present.history(), history, null));
         require(!changed.equals(present), "that would change nothing; see --help for what can be changed");
         return changed;
     }

@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DoctorCommand.class,
             PageCommands.class,
+            ArchiveCommands.class,
             AuditCommand.class,
             FoundingCommands.class,
             RosterCommands.class,

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Who uses what, from proved reads, as lines of text. */
@@ -53,7 +54,8 @@ record QuotaReport(Session session) {
         Coop coop = session.find(new Query.OfCoop(account.coop()), "co-op " + account.coop());
         Usage usage = account.usage().at(nowMillis(), coop.budget()::ofAccount);
         return List.of("Account " + AccountName.of(number) + ", of co-op " + account.coop() + ", uses "
-                + describe(Quota.ALL, usage, coop.budget()::ofAccount) + " (proved at " + session.asOf() + ").");
+                + describe(Quota.OF_ACCOUNT, usage::of, coop.budget()::ofAccount) + " (proved at " + session.asOf()
+                + ").");
     }
 
     private SortedMap<Integer, Coop> readCoops() {
@@ -75,14 +77,13 @@ record QuotaReport(Session session) {
     }
 
     private long highestPercent(Coop coop) {
-        Usage usage = coop.usageAt(nowMillis());
-        return Quota.SHARED.stream()
-                .mapToLong(quota -> coop.budget().ofCoop(quota).percentUsedBy(usage.of(quota)))
+        return Quota.OF_COOP.stream()
+                .mapToLong(quota -> coop.budget().ofCoop(quota).percentUsedBy(coop.used(quota, nowMillis())))
                 .reduce(coop.heaviest().percent(), Math::max);
     }
 
     private String describe(Coop coop) {
-        String used = describe(Quota.SHARED, coop.usageAt(nowMillis()), coop.budget()::ofCoop);
+        String used = describe(Quota.OF_COOP, quota -> coop.used(quota, nowMillis()), coop.budget()::ofCoop);
         Coop.Heaviest heaviest = coop.heaviest();
         return heaviest.percent() == 0
                 ? used
@@ -95,15 +96,15 @@ record QuotaReport(Session session) {
                                 Words.time(heaviest.timeMillis()));
     }
 
-    private static String describe(List<Quota> quotas, Usage usage, Function<Quota, Limit> limits) {
+    private static String describe(List<Quota> quotas, ToLongFunction<Quota> used, Function<Quota, Limit> limits) {
         return String.join(
                 ", ",
                 quotas.stream()
                         .map(quota -> "%s %s (%d%%)"
                                 .formatted(
                                         quota.slug(),
-                                        Words.bytes(usage.of(quota)),
-                                        limits.apply(quota).percentUsedBy(usage.of(quota))))
+                                        Words.bytes(used.applyAsLong(quota)),
+                                        limits.apply(quota).percentUsedBy(used.applyAsLong(quota))))
                         .toList());
     }
 

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
@@ -45,6 +46,7 @@ public final class Founding implements AutoCloseable {
     private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;
     private long supply;
+    private Archives archives = Archives.NONE;
 
     private Founding(Consumer<Run> sink, Executor workers, long timeMillis) {
         this.sink = sink;
@@ -89,6 +91,11 @@ public final class Founding implements AutoCloseable {
     /** Gives a co-op this budget instead of its share. */
     public void setBudget(int coop, Budget budget) {
         coops.setBudget(coop, budget);
+    }
+
+    /** Otherwise none is listed, and three are required. */
+    public void setArchives(Archives founded) {
+        archives = founded;
     }
 
     /** The co-ops, as they would be founded with what has been added so far. */
@@ -137,7 +144,7 @@ public final class Founding implements AutoCloseable {
             operators.add(
                     new Governance.Operator(seat.id(), addAccount(Account.member(seat.operatorKey(), seat.id(), 0))));
         }
-        var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0, 0);
+        var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0, 0, archives);
         List<Coop> founded = coops();
         var summary = new StateSummary(
                 write(Table.ACCOUNTS, accounts.size(), accounts::get),

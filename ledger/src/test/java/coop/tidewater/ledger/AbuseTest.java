@@ -57,6 +57,32 @@ class AbuseTest {
                 .isBetween(2L << 20, 4L << 20);
     }
 
+    /** Their allowances refill for ever, and would take all 15,000. */
+    @Test
+    void aStewardAndItsRecruitsCannotFillTheDiskWithPosts() {
+        var store = new MemoryStore();
+        Founding founding = Founding.inStore(store, Town.FOUNDED_MILLIS);
+        founding.weigh(0, 2_000_000);
+        ledger = Ledger.open(Town.found(founding, 4, Genesis.Discipline.STANDARD), store);
+        var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
+        order(1000, () -> action(STEWARD, enrol));
+        var recruits = LongStream.iterate(0, i -> i + 1).map(i -> 100 + i % 100).iterator();
+        order(1000, () -> action(recruits.nextLong(), new Operation.Join(COMMONS)));
+
+        var post = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
+        long posts = 0;
+        for (int month = 0; month < 3; month++) {
+            posts += order(5000, () -> action(recruits.nextLong(), post));
+            town.pass(33 * DAY_MILLIS);
+        }
+
+        assertThat(posts * Post.MAX_BODY_BYTES).isBetween(128L << 20, 145L << 20);
+        assertThat(ledger.overQuota(action(MEMBER, post)).orElseThrow().toString())
+                .contains("room on the nodes' disks for posts");
+        assertThat(order(1000, () -> action(MEMBER, new Operation.Transfer(MEMBER, 1))))
+                .isEqualTo(1000);
+    }
+
     @Test
     void aMemberWithoutCreditsCannotFillTheHistoryWithFailures() {
         var overdraw = new Operation.Transfer(1, Long.MAX_VALUE);

@@ -141,6 +141,11 @@ final class NaiveState implements Records {
     public Posts posts() {
         return new Posts() {
             @Override
+            public long count() {
+                return postList.size();
+            }
+
+            @Override
             public Optional<Post> get(long number) {
                 return new ListArray<>(postList).get(number);
             }

@@ -37,7 +37,7 @@ class QuotasTest {
 
     @Test
     void anEntryNodeRefusesAtTheLimitAndTheRulesAfterAnOverdraft() {
-        vote(COOP, new Budget(1, Budget.BASE.memory(), SMALL, SMALL));
+        vote(COOP, Budget.BASE.withAllowances(SMALL, SMALL));
         IntStream.range(0, 3).forEach(_ -> assertThat(takesPosition(3, POST)).isTrue());
         Action fourth = town.action(3, POST);
         assertThat(ledger.overQuota(fourth)).isPresent();
@@ -123,7 +123,7 @@ class QuotasTest {
                         ledger, operator(0), new Operation.AppointSteward(NewKey.forEnrolment(Town.key("s"))))
                 .created()
                 .orElseThrow();
-        IntStream.range(0, 4).forEach(seat -> vote(seat, new Budget(1, NONE, NONE, NONE)));
+        IntStream.range(0, 4).forEach(seat -> vote(seat, new Budget(1, NONE, NONE, NONE, NONE, NONE)));
 
         assertThat(takesPosition(operator(0), new Operation.Join(COMMONS))).isFalse();
         for (int i = 0; i < 200; i++) {
@@ -139,7 +139,7 @@ class QuotasTest {
 
     @Test
     void paymentsThatAreCrowdedOutLeaveHalfOfTheReserveForKeysAndThatEndsToo() {
-        vote(COOP, new Budget(1, Budget.BASE.memory(), Budget.BASE.business(), NONE));
+        vote(COOP, Budget.BASE.withAllowances(Budget.BASE.business(), NONE));
         assertThat(IntStream.range(0, 100).filter(_ -> takesPosition(4, PAYMENT)))
                 .hasSizeBetween(30, 40);
 

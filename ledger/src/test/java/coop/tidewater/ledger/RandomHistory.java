@@ -33,8 +33,9 @@ final class RandomHistory {
     record Step(long timeMillis, List<Action> actions, List<BlockBody.Entry> entries, Hash stateRoot) {}
 
     /** So small that a long history runs into each of its limits. */
-    static final Budget TIGHT =
-            new Budget(1, new Limit(100_000, 0), new Limit(25_000, 20_000_000), new Limit(55_000, 20_000_000));
+    static final Budget TIGHT = Budget.BASE
+            .withMemoryBytes(100_000)
+            .withAllowances(new Limit(25_000, 20_000_000), new Limit(55_000, 20_000_000));
 
     /** The quotas that some action was over. */
     final Set<Quota> passedOver = EnumSet.noneOf(Quota.class);

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -25,6 +26,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -211,6 +213,19 @@ final class Town {
 
     Receipts order(Ledger ledger, Action... actions) {
         return order(ledger, 0, Arrays.stream(actions).map(Action::toItem).toArray(Item[]::new));
+    }
+
+    /** Has three of the four operators pass the change, and gives what came of enacting it. */
+    Verdict vote(Ledger ledger, Change change) {
+        Outcome proposed = perform(ledger, operator(0), new Operation.Propose(change));
+        if (!proposed.succeeded()) {
+            return proposed.verdict();
+        }
+        long proposal = proposed.created().orElseThrow();
+        perform(ledger, operator(1), new Operation.Approve(proposal, change));
+        perform(ledger, operator(2), new Operation.Approve(proposal, change));
+        return perform(ledger, operator(0), new Operation.Enact(proposal, change))
+                .verdict();
     }
 
     Outcome perform(Ledger ledger, long signer, Operation operation) {

@@ -18,8 +18,7 @@ record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
         gauge(
                 "commons_quota_used_bytes",
                 "What a co-op is using",
-                (coop, quota) ->
-                        coop.usageAt(ledger.certified().header().timeMillis()).of(quota));
+                (coop, quota) -> coop.used(quota, ledger.certified().header().timeMillis()));
     }
 
     private void gauge(String name, String help, ToLongBiFunction<Coop, Quota> bytes) {
@@ -29,7 +28,7 @@ record QuotaMetrics(Ledger ledger, PrometheusRegistry registry) {
                 .labelNames("coop", "quota")
                 .callback(report -> IntStream.iterate(0, id -> ledger.coop(id).isPresent(), id -> id + 1)
                         .forEach(id -> ledger.coop(id).filter(Coop::exists).ifPresent(coop -> {
-                            for (Quota quota : Quota.SHARED) {
+                            for (Quota quota : Quota.OF_COOP) {
                                 report.call((double) bytes.applyAsLong(coop, quota), String.valueOf(id), quota.slug());
                             }
                         })))

@@ -14,6 +14,8 @@ import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -77,6 +79,7 @@ public final class Words {
             case Operation.SetRole set ->
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();
             case Operation.Publish publish -> "posts " + publish.body().length + " bytes to space " + publish.space();
+            case Operation.Attest(Reach held) -> "attests that its archive holds " + of(held);
             case Operation.Erase erase -> "erases post " + erase.post();
             case Operation.AppointSteward appoint ->
                 "appoints as steward the key " + appoint.newKey().key();
@@ -100,15 +103,30 @@ public final class Words {
                 "replace a seat by " + of(replace.candidate().seat());
             case Change.Remove remove -> "remove node " + remove.seat();
             case Change.SetBudget set -> "give co-op " + set.coop() + " " + of(set.budget());
+            case Change.SetArchive(long account, String address) ->
+                address.isEmpty()
+                        ? "strike off the archive of " + AccountName.of(account)
+                        : "list the archive of " + AccountName.of(account) + " at " + address;
+            case Change.RequireArchives(int count) -> "let nodes drop what " + count + " of the archives hold";
+            case Change.ReleaseHistory() -> "let nodes drop all blocks and posts so far, EVEN IF NO ARCHIVE HOLDS THEM";
             case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
             case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };
     }
 
+    public static String of(Reach reach) {
+        return reach.height() + " blocks and " + reach.pages() * Post.PER_PAGE + " posts";
+    }
+
     public static String of(Budget budget) {
-        return "weight %d, %s of memory, %s for business and %s for personal actions"
+        return "weight %d, %s of memory, %s for business, %s for personal actions, and room on disk for %s of posts and %s of other history"
                 .formatted(
-                        budget.weight(), bytes(budget.memory().bytes()), of(budget.business()), of(budget.personal()));
+                        budget.weight(),
+                        bytes(budget.memory().bytes()),
+                        of(budget.business()),
+                        of(budget.personal()),
+                        bytes(budget.posts().bytes()),
+                        bytes(budget.history().bytes()));
     }
 
     private static String of(Limit allowance) {

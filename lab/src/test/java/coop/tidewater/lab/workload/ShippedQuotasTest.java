@@ -121,6 +121,11 @@ class ShippedQuotasTest {
                 budget.ofAccount(Quota.FAILURES));
         fits(where + "business", (treasury + hotSender + admin + others) * ACTION_BYTES, budget.business());
         fits(where + "posts and joins", share * personalBytes, budget.personal());
+        fits(where + "posts, with no archive", 2 * share * personalBytes, budget.posts());
+        fits(
+                where + "history, with no archive",
+                (treasury + hotSender + admin + others + share * joins) * ACTION_BYTES,
+                budget.history());
         fits(where + "failures, if all joins fail", share * joins * ACTION_BYTES, budget.ofCoop(Quota.FAILURES));
         fits(
                 where + "memory, with three accounts' pages",
@@ -169,6 +174,21 @@ class ShippedQuotasTest {
                         .mapToLong(rank -> budgetOf(workload, rank).memory().bytes())
                         .sum())
                 .isLessThan((4L << 30) / 3);
+    }
+
+    @Test
+    void fitTheDiskBesideTheFoundingStateAndStopPostsLongBeforePayments() {
+        Workload workload = Workload.read(WORKLOADS.resolve("steady.json"));
+        double postBytes = workload.traffic().share(Kind.POST) * (meanPostBytes(workload.traffic()) + ACTION_BYTES);
+        double otherBytes = (1 - workload.traffic().share(Kind.POST)) * ACTION_BYTES;
+        long allBytes = 0;
+        for (int rank = 1; rank <= workload.coops(); rank++) {
+            Budget budget = budgetOf(workload, rank);
+            allBytes += budget.posts().bytes() + budget.history().bytes();
+            assertThat(budget.history().bytes() / otherBytes)
+                    .isGreaterThan(3 * budget.posts().bytes() / postBytes);
+        }
+        assertThat(allBytes).isLessThan(360_000_000_000L);
     }
 
     private static void fits(String what, double bytes, Limit limit) {

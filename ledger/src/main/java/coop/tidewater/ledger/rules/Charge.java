@@ -6,6 +6,7 @@ import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Unarchived;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
@@ -31,6 +32,7 @@ public final class Charge {
     private final Governance governance;
     private final Usage own;
     private final Usage coops;
+    private final Unarchived unarchived;
     private final long signersMemoryBytes;
     private final boolean addsPage;
 
@@ -47,6 +49,7 @@ public final class Charge {
         this.governance = governance;
         this.own = signer.usage().at(timeMillis, budget::ofAccount);
         this.coops = coop.usageAt(timeMillis);
+        this.unarchived = coop.unarchived();
         this.signersMemoryBytes = Prices.signersMemoryBytes(action, signer, runs);
         this.addsPage = signer.used().needsPageFor(action.number(), pages)
                 && signer.used().pageCount() < maxPages(budget);
@@ -92,7 +95,19 @@ public final class Charge {
                 .or(() -> excess(usual, false, withOverdraft))
                 .or(() -> excess(Quota.FAILURES, false, withOverdraft))
                 .or(() -> excess(usual, true, withOverdraft))
-                .or(() -> excess(Quota.FAILURES, true, withOverdraft));
+                .or(() -> excess(Quota.FAILURES, true, withOverdraft))
+                .or(() -> diskExcess(withOverdraft));
+    }
+
+    private Optional<OverQuota> diskExcess(boolean withOverdraft) {
+        Quota quota = Prices.diskFor(action.operation());
+        Limit limit = budget.ofCoop(quota);
+        long used = quota == Quota.POSTS ? unarchived.postBytes() : unarchived.historyBytes();
+        return excess(quota, true, limit, used - limit.bytes() - overdraft(limit, withOverdraft));
+    }
+
+    private static long overdraft(Limit limit, boolean isAllowed) {
+        return isAllowed ? Math.min(limit.bytes(), MAX_OVERDRAFT_BYTES) : 0;
     }
 
     private Optional<OverQuota> memoryExcess() {
@@ -113,8 +128,8 @@ public final class Charge {
     /** Any room at all is enough, so that a large action cannot be kept waiting by a stream of small ones. */
     private Optional<OverQuota> excess(Quota quota, boolean isCoops, boolean withOverdraft) {
         Limit limit = isCoops ? budget.ofCoop(quota) : budget.ofAccount(quota);
-        long overdraft = withOverdraft ? Math.min(limit.bytes(), MAX_OVERDRAFT_BYTES) : 0;
-        return excess(quota, isCoops, limit, (isCoops ? coops : own).of(quota) - limit.bytes() - overdraft);
+        long used = (isCoops ? coops : own).of(quota);
+        return excess(quota, isCoops, limit, used - limit.bytes() - overdraft(limit, withOverdraft));
     }
 
     private Optional<OverQuota> reserveExcess(int divisor) {
@@ -129,17 +144,20 @@ public final class Charge {
     }
 
     /**
-     * What still works over a quota. An operator governs whatever its members have spent. Anyone's essential actions go to
+     * What still works over a quota. An operator governs, and an archive attests, whatever the members have spent. Anyone's essential actions go to
      * the reserve, and so do a few payments that others in the co-op have crowded out; but those get only half of it.
      */
     private Optional<Quota> fallback(OverQuota over) {
         boolean isCrowdedOut = over.isCoops() && over.quota() != Quota.MEMORY;
         if (Prices.isEssential(action.operation())) {
-            return isCrowdedOut && governance.seatOperatedBy(action.signer()).isPresent()
-                    ? Optional.of(Quota.PERSONAL)
-                    : reserve(1);
+            return isCrowdedOut && holdsOffice() ? Optional.of(Quota.PERSONAL) : reserve(1);
         }
         return isCrowdedOut && action.operation() instanceof Operation.Transfer ? reserve(2) : Optional.empty();
+    }
+
+    private boolean holdsOffice() {
+        return governance.seatOperatedBy(action.signer()).isPresent()
+                || governance.archives().signingAs(action.signer()).isPresent();
     }
 
     private Optional<Quota> reserve(int divisor) {

@@ -24,11 +24,13 @@ import java.util.stream.Stream;
 final class Council {
     private final Records records;
     private final Sanctions sanctions;
+    private final ArchiveRules archives;
     private final Meter meter;
     private final long timeMillis;
     private final Roster epochRoster;
 
-    Council(Records records, Sanctions sanctions, Meter meter, long timeMillis) {
+    Council(Records records, Sanctions sanctions, ArchiveRules archives, Meter meter, long timeMillis) {
+        this.archives = archives;
         this.sanctions = sanctions;
         this.records = records;
         this.meter = meter;
@@ -113,6 +115,9 @@ final class Council {
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
             case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
+            case Change.SetArchive archive -> archives.enact(archive);
+            case Change.RequireArchives(int count) -> archives.require(count);
+            case Change.ReleaseHistory() -> archives.releaseAll();
         }
         return Verdict.DONE;
     }
@@ -135,6 +140,8 @@ final class Council {
             case Change.Issue issue ->
                 issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
+            case Change.SetArchive archive -> archives.check(archive);
+            case Change.RequireArchives _, Change.ReleaseHistory _ -> Verdict.DONE;
             case Change.SetBudget budget -> meter.hasCoop(budget.coop()) ? Verdict.DONE : Verdict.NO_SUCH_SEAT;
         };
     }

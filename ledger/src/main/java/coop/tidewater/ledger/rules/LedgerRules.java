@@ -14,6 +14,7 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Role;
 import java.util.Optional;
 
@@ -33,6 +34,7 @@ public final class LedgerRules {
     private final SpaceRules spaces;
     private final PayRuns payRuns;
     private final Sanctions sanctions;
+    private final ArchiveRules archives;
     private final Council council;
     private final Court court;
 
@@ -44,7 +46,8 @@ public final class LedgerRules {
         this.spaces = new SpaceRules(records, meter, timeMillis);
         this.payRuns = new PayRuns(records, meter, timeMillis);
         this.sanctions = new Sanctions(records);
-        this.council = new Council(records, sanctions, meter, timeMillis);
+        this.archives = new ArchiveRules(records, height, timeMillis);
+        this.council = new Council(records, sanctions, archives, meter, timeMillis);
         this.court = new Court(council, discipline, height, timeMillis);
     }
 
@@ -104,6 +107,7 @@ public final class LedgerRules {
                 Outcome.of(spaces.setRole(signer, space, member, role));
             case Operation.Publish(long space, byte[] body) -> spaces.publish(signer, space, body);
             case Operation.Erase(long post) -> Outcome.of(spaces.erase(signer, post));
+            case Operation.Attest(Reach held) -> Outcome.of(archives.attest(signer, held));
             case Operation.AppointSteward(NewKey newKey) ->
                 council.asOperator(signer, seat -> appointSteward(seat, newKey.key()));
             case Operation.Propose(Change change) -> council.asOperator(signer, seat -> council.propose(seat, change));

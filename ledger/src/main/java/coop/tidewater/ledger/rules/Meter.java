@@ -4,6 +4,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Unarchived;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
@@ -63,7 +64,12 @@ final class Meter {
                 own = own.plus(Quota.FAILURES, bytes);
                 coops = coops.plus(Quota.FAILURES, bytes);
             }
-            records.coops().set(signer.coop(), new Coop(coop.budget(), coops, heaviest(coop, action.signer(), own)));
+            Unarchived unarchived =
+                    coop.unarchived().plus(Prices.diskFor(action.operation()), Prices.diskBytes(action));
+            records.coops()
+                    .set(
+                            signer.coop(),
+                            new Coop(coop.budget(), coops, unarchived, heaviest(coop, action.signer(), own)));
         }
         records.accounts().set(action.signer(), signer.withUsage(own));
     }

@@ -25,6 +25,11 @@ public final class Prices {
     private static final long ROLE_BYTES = 8;
     private static final long INVITATION_BYTES = 16;
 
+    /** Beside an action's own bytes: its length and its outcome. A post also has a record, two keys and its hash twice. */
+    private static final long ENTRY_DISK_BYTES = 4;
+
+    private static final long POST_DISK_BYTES = 112;
+
     private Prices() {}
 
     public static long of(Role role) {
@@ -42,6 +47,16 @@ public final class Prices {
     static long historyBytes(Action action, Outcome outcome) {
         return action.bytes().length
                 + (outcome.succeeded() ? PAYMENT_BYTES * action.operation().payments() : 0);
+    }
+
+    static Quota diskFor(Operation operation) {
+        return operation instanceof Operation.Publish ? Quota.POSTS : Quota.HISTORY;
+    }
+
+    /** About what a node's disk holds for an action. */
+    public static long diskBytes(Action action) {
+        return action.bytes().length
+                + (action.operation() instanceof Operation.Publish ? POST_DISK_BYTES : ENTRY_DISK_BYTES);
     }
 
     static Quota allowanceFor(Operation operation) {
@@ -62,6 +77,7 @@ public final class Prices {
                     Operation.Propose _,
                     Operation.Approve _,
                     Operation.Enact _,
+                    Operation.Attest _,
                     Operation.DismissSteward _,
                     Operation.SetFrozen _ -> true;
             default -> false;

@@ -43,6 +43,8 @@ public interface Records {
     }
 
     interface Posts {
+        long count();
+
         Optional<Post> get(long number);
 
         long add(Post post, byte[] body);

@@ -54,6 +54,11 @@ final class PostArray implements Records.Posts {
     }
 
     @Override
+    public long count() {
+        return count;
+    }
+
+    @Override
     public Optional<Post> get(long number) {
         if (number >= count) {
             return Optional.empty();

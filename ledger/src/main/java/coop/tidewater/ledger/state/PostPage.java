@@ -17,7 +17,7 @@ import java.util.SortedMap;
  * kept in memory. A page also holds the roots of its groups of 16, so that a proof needs only one group hashed.
  */
 public final class PostPage {
-    public static final int POSTS = 256;
+    public static final int POSTS = Post.PER_PAGE;
     public static final PostPage EMPTY = new PostPage(List.of(), List.of());
 
     private static final int GROUP_POSTS = 16;

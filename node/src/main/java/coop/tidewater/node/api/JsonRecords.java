@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
@@ -11,11 +12,13 @@ import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Proposal;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Space;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -55,7 +58,13 @@ final class JsonRecords {
 
     private static ObjectNode coop(Coop coop) {
         Coop.Heaviest heaviest = coop.heaviest();
-        ObjectNode json = Json.object().set("budget", budget(coop.budget())).set("usage", usage(coop.usage()));
+        ObjectNode json = Json.object()
+                .set("budget", budget(coop.budget()))
+                .set(
+                        "usage",
+                        usage(coop.usage())
+                                .put("posts", coop.unarchived().postBytes())
+                                .put("history", coop.unarchived().historyBytes()));
         return heaviest.percent() == 0
                 ? json
                 : json.set(
@@ -71,6 +80,8 @@ final class JsonRecords {
         return Json.object()
                 .put("weight", budget.weight())
                 .put("memory", budget.memory().bytes())
+                .put("posts", budget.posts().bytes())
+                .put("history", budget.history().bytes())
                 .set("business", limit(budget.business()))
                 .set("personal", limit(budget.personal()));
     }
@@ -81,7 +92,7 @@ final class JsonRecords {
 
     private static ObjectNode usage(Usage usage) {
         ObjectNode json = Json.object().put("time", Json.time(usage.timeMillis()));
-        Quota.ALL.forEach(quota -> json.put(quota.slug(), usage.of(quota)));
+        Quota.OF_ACCOUNT.forEach(quota -> json.put(quota.slug(), usage.of(quota)));
         return json;
     }
 
@@ -116,7 +127,26 @@ final class JsonRecords {
                 .set("roster", of(governance.roster()))
                 .put("supply", governance.supply())
                 .set("proposals", Json.array(governance.proposals(), JsonRecords::proposal))
-                .set("convictions", Json.array(governance.convictions(), JsonRecords::conviction));
+                .set("convictions", Json.array(governance.convictions(), JsonRecords::conviction))
+                .set("archives", archives(governance.archives()));
+    }
+
+    private static ObjectNode archives(Archives archives) {
+        return Json.object()
+                .put("required", archives.required())
+                .set("released", reach(archives.released()))
+                .set(
+                        "listed",
+                        Json.array(
+                                archives.listed(),
+                                archive -> Json.object()
+                                        .put("account", AccountName.of(archive.account()))
+                                        .put("address", archive.address())
+                                        .set("attested", reach(archive.attested()))));
+    }
+
+    private static ObjectNode reach(Reach reach) {
+        return Json.object().put("height", reach.height()).put("pages", reach.pages());
     }
 
     private static ObjectNode seat(Seat seat) {
@@ -144,6 +174,10 @@ final class JsonRecords {
             case Change.Replace replace ->
                 Json.object().set("replace", seat(replace.candidate().seat()));
             case Change.Remove remove -> Json.object().put("remove", remove.seat());
+            case Change.SetArchive set ->
+                Json.object().put("account", AccountName.of(set.account())).put("address", set.address());
+            case Change.RequireArchives(int count) -> Json.object().put("count", count);
+            case Change.ReleaseHistory() -> Json.object();
             case Change.SetBudget set -> Json.object().put("coop", set.coop()).set("budget", budget(set.budget()));
             case Change.Issue issue ->
                 Json.object().put("issue", issue.amount()).put("to", AccountName.of(issue.recipient()));

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
@@ -56,6 +57,7 @@ public sealed interface Operation {
             case 16 -> new SetFrozen(in.varint(), in.flag());
             case 17 -> PayBatch.decode(in);
             case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
+            case 40 -> new Attest(Reach.decode(in));
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -157,6 +159,14 @@ public sealed interface Operation {
         @Override
         public void encode(Encoder out) {
             out.octet(9).varint(space).bytes(body);
+        }
+    }
+
+    /** A listed archive says how much of the history it holds, and has read back. */
+    record Attest(Reach held) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            held.encode(out.octet(40));
         }
     }
 

@@ -42,7 +42,10 @@ public enum Verdict {
     COOP_HAS_LEFT(30, "the steward's co-op has lost its seat"),
     OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen"),
     RUN_DIFFERS(32, "the signer has a run of that name with other rows"),
-    ALREADY_PAID(33, "that batch of the run is paid already");
+    ALREADY_PAID(33, "that batch of the run is paid already"),
+    NOT_AN_ARCHIVE(34, "the account is not that of a listed archive"),
+    BEYOND_THE_HISTORY(35, "there are not yet so many blocks, or full pages of posts"),
+    COOP_HAS_AN_ARCHIVE(36, "another account of that co-op is a listed archive");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

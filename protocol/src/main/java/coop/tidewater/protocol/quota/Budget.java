@@ -4,24 +4,35 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.stream.Stream;
 
 /**
  * What a co-op may consume. The operators change it by vote.
  *
  * @param weight its share of a busy node's capacity, relative to the other co-ops'; at the founding, its membership
  */
-public record Budget(int weight, Limit memory, Limit business, Limit personal) {
+public record Budget(int weight, Limit memory, Limit business, Limit personal, Limit posts, Limit history) {
     private static final long KIB = 1 << 10;
     private static final long MIB = 1 << 20;
     private static final long GIB = 1 << 30;
 
     /** Every co-op has this much, and a newly admitted one no more. It lets one account be far busier than the rest. */
-    public static final Budget BASE =
-            new Budget(1, new Limit(512 * KIB, 0), new Limit(GIB, MIB), new Limit(128 * MIB, MIB));
+    public static final Budget BASE = new Budget(
+            1,
+            new Limit(512 * KIB, 0),
+            new Limit(GIB, MIB),
+            new Limit(128 * MIB, MIB),
+            new Limit(128 * MIB, 0),
+            new Limit(384 * MIB, 0));
 
-    /** The founders divide this by membership. It follows from the nodes' heap and the expected load (docs/QUOTAS.md). */
-    private static final Budget DIVIDED =
-            new Budget(1, new Limit(GIB, 0), new Limit(64 * GIB, 6 * GIB), new Limit(32 * GIB, 6 * GIB));
+    /** The founders divide this by membership. It follows from the nodes' heap and disk, and the expected load (docs/QUOTAS.md). */
+    private static final Budget DIVIDED = new Budget(
+            1,
+            new Limit(GIB, 0),
+            new Limit(64 * GIB, 6 * GIB),
+            new Limit(32 * GIB, 6 * GIB),
+            new Limit(32 * GIB, 0),
+            new Limit(150 * GIB, 0));
 
     private static final Limit ACCOUNT_PERSONAL = new Limit(4 * MIB, 128 * KIB);
     private static final Limit ACCOUNT_FAILURES = new Limit(MIB, 32 * KIB);
@@ -30,7 +41,9 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
 
     public Budget {
         require(weight >= 1, "a co-op's weight is at least 1");
-        require(memory.refillBytesPerHour() == 0, "a memory budget does not refill");
+        require(
+                Stream.of(memory, posts, history).allMatch(room -> room.refillBytesPerHour() == 0),
+                "room in memory and on disk does not refill");
     }
 
     /** For a co-op with so many of all the founding members. */
@@ -39,7 +52,9 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
                 Math.max(1, members),
                 share(BASE.memory, DIVIDED.memory, members, allMembers),
                 share(BASE.business, DIVIDED.business, members, allMembers),
-                share(BASE.personal, DIVIDED.personal, members, allMembers));
+                share(BASE.personal, DIVIDED.personal, members, allMembers),
+                share(BASE.posts, DIVIDED.posts, members, allMembers),
+                share(BASE.history, DIVIDED.history, members, allMembers));
     }
 
     private static Limit share(Limit base, Limit divided, long members, long allMembers) {
@@ -49,7 +64,15 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
     }
 
     public Budget withMemoryBytes(long bytes) {
-        return new Budget(weight, new Limit(bytes, 0), business, personal);
+        return new Budget(weight, new Limit(bytes, 0), business, personal, posts, history);
+    }
+
+    public Budget withAllowances(Limit forBusiness, Limit forPersonal) {
+        return new Budget(weight, memory, forBusiness, forPersonal, posts, history);
+    }
+
+    public Budget withDiskBytes(long postBytes, long historyBytes) {
+        return new Budget(weight, memory, business, personal, new Limit(postBytes, 0), new Limit(historyBytes, 0));
     }
 
     public Limit ofCoop(Quota quota) {
@@ -58,6 +81,8 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
             case BUSINESS -> business;
             case PERSONAL, FAILURES -> personal;
             case RESERVE -> NOTHING;
+            case POSTS -> posts;
+            case HISTORY -> history;
         };
     }
 
@@ -69,15 +94,23 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal) {
             case PERSONAL -> ACCOUNT_PERSONAL;
             case FAILURES -> ACCOUNT_FAILURES;
             case RESERVE -> ACCOUNT_RESERVE;
+            case POSTS, HISTORY -> NOTHING;
         };
     }
 
     public static Budget decode(Decoder in) {
-        return new Budget(in.varint(Integer.MAX_VALUE), new Limit(in.varint(), 0), Limit.decode(in), Limit.decode(in));
+        return new Budget(
+                in.varint(Integer.MAX_VALUE),
+                new Limit(in.varint(), 0),
+                Limit.decode(in),
+                Limit.decode(in),
+                new Limit(in.varint(), 0),
+                new Limit(in.varint(), 0));
     }
 
     public void encode(Encoder out) {
         business.encode(out.varint(weight).varint(memory.bytes()));
         personal.encode(out);
+        out.varint(posts.bytes()).varint(history.bytes());
     }
 }

@@ -21,6 +21,9 @@ public record OverQuota(Quota quota, boolean isCoops, long retryAfterSeconds) {
     @Override
     public String toString() {
         String spent = (isCoops ? "the co-op" : "the account") + " has used up its " + quota.title();
+        if (quota == Quota.POSTS || quota == Quota.HISTORY) {
+            return spent + "; try again once the archives have caught up, or the operators have voted for more room";
+        }
         return retryAfterSeconds == 0
                 ? spent + "; try again once some is freed, or the operators have voted a larger budget"
                 : spent + "; try again in " + inWords(retryAfterSeconds);

@@ -3,7 +3,7 @@ package coop.tidewater.protocol.quota;
 import java.util.List;
 import java.util.Locale;
 
-/** The things that are rationed, all in bytes. All but the first are allowances of history, which refill. */
+/** The things that are rationed, all in bytes. Those between the first and the last two are allowances, which refill. */
 public enum Quota {
     /** What nodes hold in memory: accounts, spaces, roles, invitations and pages of used numbers. */
     MEMORY("memory budget"),
@@ -14,9 +14,16 @@ public enum Quota {
     /** An action that the rules refuse is charged here as well. */
     FAILURES("allowance for failed actions"),
     /** An account's own small store, for what must work when the rest is spent. */
-    RESERVE("reserve for keys and governance");
+    RESERVE("reserve for keys and governance"),
+    /** A co-op's posts, for as long as they are {@link Unarchived}. */
+    POSTS("room on the nodes' disks for posts that the archives do not hold yet"),
+    /** The same for all of its other actions. It lasts far longer. */
+    HISTORY("room on the nodes' disks for history that the archives do not hold yet");
 
-    public static final List<Quota> ALL = List.of(values());
+    /** Those that a {@link Usage} counts. */
+    public static final List<Quota> OF_ACCOUNT = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES, RESERVE);
+
+    public static final List<Quota> OF_COOP = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES, POSTS, HISTORY);
     /** Those that a co-op has too. */
     public static final List<Quota> SHARED = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES);
 

@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /** How much of each quota an account or a co-op was using at a second of block time. It never changes. */
 public final class Usage {
-    public static final Usage NONE = new Usage(0, new long[Quota.ALL.size()]);
+    public static final Usage NONE = new Usage(0, new long[Quota.OF_ACCOUNT.size()]);
 
     private final long atSeconds;
     private final long[] bytes;
@@ -34,7 +34,7 @@ public final class Usage {
         var left = new long[bytes.length];
         for (int i = 0; i < left.length; i++) {
             if (bytes[i] > 0) {
-                long refill = limits.apply(Quota.ALL.get(i)).refillBetween(atSeconds, nowSeconds);
+                long refill = limits.apply(Quota.OF_ACCOUNT.get(i)).refillBetween(atSeconds, nowSeconds);
                 left[i] = Math.max(0, bytes[i] - refill);
             }
         }
@@ -49,7 +49,7 @@ public final class Usage {
 
     public static Usage decode(Decoder in) {
         long atSeconds = in.varint();
-        var bytes = new long[Quota.ALL.size()];
+        var bytes = new long[Quota.OF_ACCOUNT.size()];
         for (int i = 0; i < bytes.length; i++) {
             bytes[i] = in.varint();
         }

@@ -21,6 +21,9 @@ public sealed interface Change {
             case 4 -> new Issue(in.varint(), in.varint());
             case 5 -> new SetFrozen(in.varint(), in.flag());
             case 6 -> new SetBudget(in.varint(Seat.MAX_ID), Budget.decode(in));
+            case 20 -> new SetArchive(in.varint(), in.text(Archives.Archive.MAX_ADDRESS_BYTES));
+            case 21 -> new RequireArchives(in.varint(Archives.MAX_LISTED));
+            case 22 -> new ReleaseHistory();
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
     }
@@ -73,6 +76,40 @@ public sealed interface Change {
         @Override
         public void encode(Encoder out) {
             budget.encode(out.octet(6).varint(coop));
+        }
+    }
+
+    /** Lists the archive that attests as this account, or moves it. With an empty address, strikes it off. */
+    record SetArchive(long account, String address) implements Change {
+        public SetArchive {
+            if (!address.isEmpty()) {
+                Archives.Archive.requireAddress(address);
+            }
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(20).varint(account).text(address);
+        }
+    }
+
+    /** Sets how many archives must hold a thing before nodes may drop it. */
+    record RequireArchives(int count) implements Change {
+        public RequireArchives {
+            require(count >= 1 && count <= Archives.MAX_LISTED, "from 1 to 2,048 archives can be required");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(21).varint(count);
+        }
+    }
+
+    /** Lets nodes drop all the blocks and posts so far, though no archive may hold them. They are then lost for good. */
+    record ReleaseHistory() implements Change {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(22);
         }
     }
 }

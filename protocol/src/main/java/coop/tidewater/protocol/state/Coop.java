@@ -2,13 +2,15 @@ package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.quota.Unarchived;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /** What a co-op may consume, and what its accounts have consumed. Its number is the id of its seat. */
-public record Coop(Budget budget, Usage usage, Heaviest heaviest) implements StateRecord {
-    public static final Coop NEW = new Coop(Budget.BASE, Usage.NONE, new Heaviest(0, Quota.MEMORY, 0, 0));
+public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest heaviest) implements StateRecord {
+    public static final Coop NEW =
+            new Coop(Budget.BASE, Usage.NONE, Unarchived.NONE, new Heaviest(0, Quota.MEMORY, 0, 0));
 
     /**
      * The account that has lately come nearest to one of its own limits, so that a steward can see whom to talk to. It
@@ -31,18 +33,31 @@ public record Coop(Budget budget, Usage usage, Heaviest heaviest) implements Sta
         return usage.at(timeMillis, budget::ofCoop);
     }
 
+    public long used(Quota quota, long timeMillis) {
+        return switch (quota) {
+            case POSTS -> unarchived.postBytes();
+            case HISTORY -> unarchived.historyBytes();
+            default -> usageAt(timeMillis).of(quota);
+        };
+    }
+
     public Coop withBudget(Budget changed) {
-        return new Coop(changed, usage, heaviest);
+        return new Coop(changed, usage, unarchived, heaviest);
     }
 
     public Coop withUsage(Usage changed) {
-        return new Coop(budget, changed, heaviest);
+        return new Coop(budget, changed, unarchived, heaviest);
+    }
+
+    public Coop withUnarchived(Unarchived changed) {
+        return new Coop(budget, usage, changed, heaviest);
     }
 
     public static Coop decode(Decoder in) {
         return new Coop(
                 Budget.decode(in),
                 Usage.decode(in),
+                Unarchived.decode(in),
                 new Heaviest(in.varint(), in.choice(Quota.values()), in.varint(), in.varint()));
     }
 
@@ -50,6 +65,7 @@ public record Coop(Budget budget, Usage usage, Heaviest heaviest) implements Sta
     public void encode(Encoder out) {
         budget.encode(out);
         usage.encode(out);
+        unarchived.encode(out);
         out.varint(heaviest.account)
                 .choice(heaviest.quota)
                 .varint(heaviest.percent)

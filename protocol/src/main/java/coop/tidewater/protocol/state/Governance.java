@@ -28,7 +28,8 @@ public record Governance(
         List<Proposal> proposals,
         List<Conviction> convictions,
         long lastSuspensionMillis,
-        long paymentsBusyUntilMicros)
+        long paymentsBusyUntilMicros,
+        Archives archives)
         implements StateRecord {
     /** No change and no suspension takes the roster below this. */
     public static final int MIN_SEATS = 4;
@@ -110,7 +111,8 @@ public record Governance(
                 proposals,
                 convictions,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withSupply(long changed) {
@@ -122,7 +124,8 @@ public record Governance(
                 proposals,
                 convictions,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withOperator(Operator operator) {
@@ -138,7 +141,8 @@ public record Governance(
                 proposals,
                 convictions,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withProposalCount(long changed) {
@@ -150,7 +154,8 @@ public record Governance(
                 proposals,
                 convictions,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withProposals(List<Proposal> changed) {
@@ -162,7 +167,8 @@ public record Governance(
                 changed,
                 convictions,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withConviction(Conviction conviction) {
@@ -176,17 +182,47 @@ public record Governance(
                 proposals,
                 changed,
                 lastSuspensionMillis,
-                paymentsBusyUntilMicros);
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withLastSuspensionMillis(long changed) {
         return new Governance(
-                roster, supply, operators, proposalCount, proposals, convictions, changed, paymentsBusyUntilMicros);
+                roster,
+                supply,
+                operators,
+                proposalCount,
+                proposals,
+                convictions,
+                changed,
+                paymentsBusyUntilMicros,
+                archives);
     }
 
     public Governance withPaymentsBusyUntilMicros(long changed) {
         return new Governance(
-                roster, supply, operators, proposalCount, proposals, convictions, lastSuspensionMillis, changed);
+                roster,
+                supply,
+                operators,
+                proposalCount,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                changed,
+                archives);
+    }
+
+    public Governance withArchives(Archives changed) {
+        return new Governance(
+                roster,
+                supply,
+                operators,
+                proposalCount,
+                proposals,
+                convictions,
+                lastSuspensionMillis,
+                paymentsBusyUntilMicros,
+                changed);
     }
 
     public static Governance decode(Decoder in) {
@@ -198,7 +234,8 @@ public record Governance(
                 in.list(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR, Proposal::decode),
                 in.list(Integer.MAX_VALUE, Conviction::decode),
                 in.varint(),
-                in.varint());
+                in.varint(),
+                Archives.decode(in));
     }
 
     @Override
@@ -207,5 +244,6 @@ public record Governance(
         out.varint(supply).list(operators, Operator::encode);
         out.varint(proposalCount).list(proposals, Proposal::encode);
         out.list(convictions, Conviction::encode).varint(lastSuspensionMillis).varint(paymentsBusyUntilMicros);
+        archives.encode(out);
     }
 }

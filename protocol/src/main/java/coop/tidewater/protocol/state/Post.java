@@ -14,6 +14,9 @@ import java.util.Optional;
 public record Post(long space, long author, long timeMillis, long previous, Optional<Hash> bodyHash)
         implements StateRecord {
     public static final int MAX_BODY_BYTES = 16 * 1024;
+    /** Posts are stored, fetched and archived in pages. */
+    public static final int PER_PAGE = 256;
+
     public static final long NONE = -1;
 
     public boolean isErased() {

@@ -1,0 +1,99 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Reach;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveRulesTest {
+    private static final String ADDRESS = "https://archive.example.coop";
+    private static final long AUTHOR = 3;
+    private static final Operation POST = new Operation.Publish(Town.COMMONS, new byte[10_000]);
+
+    private final Town town = new Town(Budget.BASE.withDiskBytes(25_000, 1000));
+    private final Ledger ledger = town.open();
+
+    @Test
+    void historyIsReleasedOnlyAsFarAsEnoughArchivesAttest() {
+        list(0, 1, 2, 3);
+        assertThat(attest(0, 9, 1)).isEqualTo(Verdict.DONE);
+        attest(1, 7, 0);
+        assertThat(released()).isEqualTo(Reach.NOTHING);
+        attest(2, 5, 1);
+        assertThat(released()).isEqualTo(new Reach(5, 0));
+        attest(3, 8, 1);
+        assertThat(released()).isEqualTo(new Reach(7, 1));
+        attest(0, 0, 0);
+        assertThat(released()).as("what is dropped cannot be called back").isEqualTo(new Reach(7, 1));
+
+        assertThat(attest(0, ledger.applied().height() + 1, 0)).isEqualTo(Verdict.BEYOND_THE_HISTORY);
+        assertThat(attest(0, 0, 2)).isEqualTo(Verdict.BEYOND_THE_HISTORY);
+        assertThat(town.vote(ledger, new Change.SetArchive(Town.operator(3), "")))
+                .isEqualTo(Verdict.DONE);
+        assertThat(attest(3, 8, 1)).isEqualTo(Verdict.NOT_AN_ARCHIVE);
+    }
+
+    @Test
+    void aCoopCountsOnce() {
+        assertThat(town.vote(ledger, new Change.SetArchive(4, ADDRESS))).isEqualTo(Verdict.DONE);
+        assertThat(town.vote(ledger, new Change.SetArchive(5, ADDRESS))).isEqualTo(Verdict.COOP_HAS_AN_ARCHIVE);
+    }
+
+    @Test
+    void roomComesBackWithTheAttestationsOfACoopThatHasNone() {
+        town.vote(ledger, new Change.RequireArchives(1));
+        town.vote(ledger, new Change.SetArchive(4, ADDRESS));
+        fillTheRoom();
+        long before = ledger.applied().height();
+
+        town.perform(ledger, 4, new Operation.Attest(new Reach(before - 1, 1)));
+        assertThat(refusal(POST)).as("the last of it is not attested").contains(Quota.POSTS);
+        town.perform(ledger, 4, new Operation.Attest(new Reach(before + 1, 1)));
+        assertThat(refusal(POST)).isEmpty();
+        assertThat(refusal(new Operation.Leave(Town.COMMONS))).isEmpty();
+    }
+
+    @Test
+    void aVoteReleasesWhatNoArchiveHolds() {
+        fillTheRoom();
+        assertThat(town.vote(ledger, new Change.ReleaseHistory())).isEqualTo(Verdict.DONE);
+        assertThat(released()).isEqualTo(new Reach(ledger.applied().height(), 1));
+        assertThat(refusal(POST)).isEmpty();
+    }
+
+    private void fillTheRoom() {
+        IntStream.range(0, 3).forEach(_ -> town.perform(ledger, AUTHOR, POST));
+        assertThat(refusal(POST)).contains(Quota.POSTS);
+        assertThat(refusal(new Operation.Leave(Town.COMMONS))).isEmpty();
+        IntStream.range(0, 10).forEach(_ -> town.perform(ledger, AUTHOR, new Operation.Transfer(1, 1)));
+        assertThat(refusal(new Operation.Leave(Town.COMMONS))).contains(Quota.HISTORY);
+        assertThat(refusal(new Operation.Transfer(1, 1)))
+                .as("the reserve pays the rent")
+                .isEmpty();
+    }
+
+    private Optional<Quota> refusal(Operation operation) {
+        return ledger.overQuota(town.action(AUTHOR, operation)).map(OverQuota::quota);
+    }
+
+    private void list(int... seats) {
+        IntStream.of(seats).forEach(seat -> town.vote(ledger, new Change.SetArchive(Town.operator(seat), ADDRESS)));
+    }
+
+    private Verdict attest(int seat, long height, long pages) {
+        return town.perform(ledger, Town.operator(seat), new Operation.Attest(new Reach(height, pages)))
+                .verdict();
+    }
+
+    private Reach released() {
+        return ledger.governance().archives().released();
+    }
+}
