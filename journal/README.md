@@ -98,6 +98,10 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [311](311-snapshot-chunks-and-staging.md) Snapshots in bounded chunks, beside a good state
 - [440](440-room-on-the-disks.md) Room on the disks
 
+## Operating a network
+
+- [460](460-the-last-slot-beside-the-key.md) The last signed slot, beside the key
+
 ## The API, the clients and the page
 
 - [030](030-one-stream-that-carries-its-own-trust.md) One stream per node, which carries its own rosters and headers

@@ -38,7 +38,7 @@ export class Federation {
     const descriptors = places.map((_, id) => `coop${id}/descriptor`);
     const said = await this.#commons('coop', 'found', '--name', 'Outside', '--time', '2026-01-01T00:00:00Z', '--out', 'founded', ...descriptors);
     this.network = said.match(/[0-9a-f]{64}/)[0];
-    await this.#forEachCoop((id) => this.#configure(id, '--founder'));
+    await this.#forEachCoop((id) => this.#configure(id));
   }
 
   get places() {
@@ -59,7 +59,7 @@ export class Federation {
   async renew(id) {
     rmSync(this.path(`coop${id}/node`), { recursive: true });
     await this.#init(id);
-    await this.#configure(id, '--newcomer');
+    await this.#configure(id);
   }
 
   candidate(id) {
@@ -99,10 +99,10 @@ export class Federation {
     this.#candidates[id] = candidateIn(this.path(`coop${id}`));
   }
 
-  #configure(id, ...flags) {
+  #configure(id) {
     const { api } = this.places[id];
     const listen = api.startsWith('127.') ? api : api.replace(/.*:/, '0.0.0.0:');
-    return this.#commons('coop', 'configure', 'founded', '--network', this.network, '--api', listen, '--dir', `coop${id}`, ...flags);
+    return this.#commons('coop', 'configure', 'founded', '--network', this.network, '--api', listen, '--dir', `coop${id}`);
   }
 
   async #forEachCoop(step) {

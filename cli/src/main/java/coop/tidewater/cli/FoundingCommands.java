@@ -9,7 +9,6 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.Address;
-import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
@@ -159,14 +158,7 @@ final class FoundingCommands {
                             paramLabel = "HOST:PORT",
                             defaultValue = "0.0.0.0:8700",
                             description = "Where to serve clients (default: ${DEFAULT-VALUE}).")
-                    String api,
-            @Option(names = "--founder", description = "The network has never run. Never say so after losing a disk.")
-                    boolean founder,
-            @Option(
-                            names = "--newcomer",
-                            description =
-                                    "Your node joins with keys that have never run. Never say so after losing a disk.")
-                    boolean newcomer)
+                    String api)
             throws IOException {
         var folder = new NetworkFolder(founded);
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.genesisFile()));
@@ -176,13 +168,6 @@ final class FoundingCommands {
         Seat seat = readDescriptor(home.wallet().path().resolve(DESCRIPTOR)).seat();
         NodeFolder node = nodeIn(home.wallet());
         Address apiAddress = Address.parse(api);
-        boolean isInGenesis = genesis.roster().seats().stream()
-                .anyMatch(first -> first.nodeKey().equals(seat.nodeKey()));
-        require(!founder || genesis.roster().seats().contains(seat), "your descriptor is not in that genesis");
-        require(!newcomer || !isInGenesis, "your node's key is in the genesis, so it is no newcomer");
-        if (founder || newcomer) {
-            DataFolder.found(node.data(), genesis.hash(), seat.id());
-        }
         var listen = new Address("0.0.0.0", Address.parse(seat.address()).port());
         node.configure(seat.id(), folder.genesisFile(), folder.foundingState(), apiAddress, listen, Map.of());
         home.say("Start your node with: commons node " + node.configFile());

@@ -14,7 +14,7 @@ final class NodeCommand implements Runnable {
 
     @Option(
             names = "--restored",
-            description = "The data folder is from a backup."
+            description = "The whole machine, or the folder that holds the key, is from a backup."
                     + " The node will sign nothing until a running network has moved past all that it may have signed.")
     private boolean isRestored;
 

@@ -109,7 +109,7 @@ class OperatorsTest {
                 .getLast()
                 .group();
         for (int id = 0; id < 4; id++) {
-            configure(id, " --founder");
+            configure(id, "");
             start(id);
         }
     }
@@ -121,7 +121,7 @@ class OperatorsTest {
         enact("admit @coop4/descriptor", 0, 1, 2);
         enact("admit @coop5/descriptor", 0, 1, 2, 3);
         for (int id : List.of(4, 5)) {
-            configure(id, " --newcomer");
+            configure(id, "");
             start(id);
         }
     }

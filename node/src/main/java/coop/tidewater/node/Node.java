@@ -9,6 +9,7 @@ import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
@@ -88,7 +89,8 @@ public final class Node implements AutoCloseable {
         Hash network = genesis.hash();
         Warmup warmup = Warmup.begin();
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
-        Recovery recovery = Recovery.of(data, network, isRestored);
+        LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
+        Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
         keep(recovery.disk());
         // The founding state shares its files with the store, so it may be what was damaged.
         Optional<Path> founding = config.foundingState().filter(_ -> !data.hasDamagedLedger());
@@ -119,6 +121,7 @@ public final class Node implements AutoCloseable {
                 threads.start("log"),
                 threads::isStopped,
                 mark -> loop.post(replica -> replica.synced(mark)),
+                lastSigned,
                 data::ownEventIsDurable);
         var spotChecker = new SpotChecker(network, config.id(), new SecureRandom(), threads::halt);
         var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);

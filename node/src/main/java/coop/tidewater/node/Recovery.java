@@ -1,8 +1,10 @@
 package coop.tidewater.node;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.log.CorruptLogException;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.node.log.FolderDisk;
@@ -18,23 +20,30 @@ record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskI
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     /** @param isRestored the operator's word that the folder may lack what the node has signed */
-    static Recovery of(DataFolder data, Hash network, boolean isRestored) throws IOException {
+    static Recovery of(DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored) throws IOException {
         if (isRestored) {
             data.declareRestored();
         }
         try {
-            return read(data, network);
+            return read(data, lastSigned, network);
         } catch (CorruptLogException damage) {
             data.declareRestored();
             LOG.log(WARNING, damage.getMessage() + "; it is kept in " + data.setEventsAside() + ". Check the disk");
-            return read(data, network);
+            return read(data, lastSigned, network);
         }
     }
 
-    private static Recovery read(DataFolder data, Hash network) throws IOException {
+    private static Recovery read(DataFolder data, LastSigned lastSigned, Hash network) throws IOException {
         var disk = new FolderDisk(data.events());
         var events = new ArrayList<Event>();
         EventLog log = EventLog.open(disk, network, EventLog.SEGMENT_BYTES, new SecureRandom(), events::add);
-        return new Recovery(disk, log, events, data.isOriginal(log.ownNewest() != null));
+        lastSigned.catchUpWith(log.ownNewest());
+        boolean isCurrent = lastSigned.isCoveredBy(log.ownNewest());
+        if (!isCurrent) {
+            LOG.log(
+                    INFO,
+                    "this node must let the others move ahead before it signs: its data folder is older than its last signature, or may be");
+        }
+        return new Recovery(disk, log, events, isCurrent && !data.isDeclaredRestored());
     }
 }

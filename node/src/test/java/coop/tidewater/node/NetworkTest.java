@@ -78,6 +78,34 @@ class NetworkTest {
         assertThat(network.metricsOf(2)).contains("{what=\"starts_ahead\"} 1", "{what=\"starts_from_disk\"} 0");
     }
 
+    /** The folder is put back while the network stands still, which is when a current one would go on signing. */
+    @Test
+    @Tag("long")
+    void aNodeKnowsARestoredFolderWithoutBeingTold() throws Exception {
+        Path data = network.node(3).data();
+        Path backup = data.resolveSibling("backup");
+        network.kill(3);
+        assertThat(new ProcessBuilder("cp", "-R", data.toString(), backup.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        network.start(3);
+        network.kill(0);
+        payer.awaitReceiptsFrom(1, 2, 3);
+
+        network.kill(1, 2, 3);
+        Files.move(data, data.resolveSibling("lost"));
+        Files.move(backup, data);
+        network.start(3);
+        while (!network.outputOf(3).contains("its data folder is older than")) {
+            Thread.sleep(100);
+        }
+        network.start(0, 1, 2);
+        awaitSigning(3);
+        payer.stopAndCheck();
+        assertThat(network.metricsOf(3)).contains("{what=\"starts_ahead\"} 1", "{what=\"starts_from_disk\"} 0");
+    }
+
     @Test
     @Tag("long")
     void aNodeWithAnEmptyDiskCatchesUpAndCountsAgain() throws Exception {

@@ -105,18 +105,9 @@ class SetupTest {
     }
 
     @Test
-    void onlyAFoundedFolderOrOneWithAnOwnEventIsOriginal(@TempDir Path empty) throws IOException {
-        try (var data = DataFolder.open(empty, network.genesis.hash(), 0)) {
-            assertThat(data.isOriginal(false)).isFalse();
-        }
-        try (var data = DataFolder.open(node.data(), network.genesis.hash(), 0)) {
-            assertThat(data.isOriginal(false)).isTrue();
-            data.declareRestored();
-            assertThat(data.isOriginal(true)).isFalse();
-            data.ownEventIsDurable();
-            assertThat(data.isOriginal(true)).isTrue();
-            assertThat(data.isOriginal(false)).isFalse();
-        }
+    void keysInsideTheDataFolder() throws IOException {
+        Files.writeString(node.configFile(), Files.readString(node.configFile()).replace("node.key", "data/node.key"));
+        assertRefused("outside the data folder");
     }
 
     private Node start() {

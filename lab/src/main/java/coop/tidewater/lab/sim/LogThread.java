@@ -55,6 +55,7 @@ final class LogThread {
                 false,
                 () -> processor.later(costs.syncMicros(machine.random()), () -> {
                     machine.log().write(writing);
+                    machine.recordLastSigned();
                     machine.sendMonitor().synced(writing.size());
                     writing = List.of();
                     isSyncing = false;

@@ -7,6 +7,7 @@ import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.ScheduledTask;
+import coop.tidewater.node.log.EventLog;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's computer: what outlasts its process. */
 final class Machine implements Clock {
-    private record Backup(NodeLog log, NodeLedger ledger, boolean isOriginal) {}
+    private record Backup(
+            NodeLog log,
+            NodeLedger ledger,
+            boolean isOriginal,
+            @Nullable Event lastSigned) {}
 
     private final World world;
     private final int id;
@@ -51,7 +56,12 @@ final class Machine implements Clock {
     private int life;
     private boolean hasPower = true;
     private boolean diskIsOriginal = true;
-    private boolean wasRestoredSilently;
+    private boolean wasRolledBack;
+
+    /** What a real node keeps beside its key. */
+    private @Nullable Event lastSigned;
+
+    private boolean logIsOld;
     private boolean hasForkedUnawares;
     private Middleman middleman = Middleman.NONE;
     private Middleman networkAdversary = Middleman.NONE;
@@ -172,37 +182,51 @@ final class Machine implements Clock {
     }
 
     void backUp() {
-        backup = new Backup(log.copy(), ledger.copy(), diskIsOriginal);
+        backup = new Backup(log.copy(), ledger.copy(), diskIsOriginal, lastSigned);
     }
 
-    /** Nobody tells the node. Only while it is down. */
+    /** The data folder alone. Nobody tells the node. Only while it is down. */
     void restoreBackup() {
         Backup old = Objects.requireNonNull(backup);
         log = old.log.copy();
         ledger = old.ledger.copy();
         diskIsOriginal = old.isOriginal;
-        wasRestoredSilently = true;
+    }
+
+    /** The same, and with it all else on the machine. */
+    void rollBack() {
+        restoreBackup();
+        lastSigned = Objects.requireNonNull(backup).lastSigned;
+        wasRolledBack = true;
+    }
+
+    /** Follows a sync of the log. */
+    void recordLastSigned() {
+        Event logged = log.ownNewest();
+        logIsOld = lastSigned != null && (logged == null || EventLog.CHAIN_ORDER.compare(logged, lastSigned) < 0);
+        lastSigned = logIsOld ? lastSigned : logged;
     }
 
     /** Its log, as a new process has read it. */
     void opened(List<Event> logged) {
         sendMonitor.restarted(logged);
-        oldDiskEvidence = wasRestoredSilently ? new OldDiskEvidence(id, logged) : null;
+        recordLastSigned();
+        oldDiskEvidence = wasRolledBack ? new OldDiskEvidence(id, logged) : null;
     }
 
-    /** Kept only after an old disk that nobody declared. */
+    /** Kept only after a rollback of the whole machine. */
     Optional<OldDiskEvidence> oldDiskEvidence() {
         return Optional.ofNullable(oldDiskEvidence);
     }
 
     /**
-     * With an old disk that nobody declared, a network that stands still, and no word of its newer events, a node sees
+     * After a rollback that nobody declared, with a network that stands still, and no word of its newer events, a node sees
      * just what it would see had it never signed them, and then it must sign. From here on it counts among the faulty.
      * A peer that answered and holds the slot should have said so, and then nothing is excused.
      */
     private boolean forkedUnawares(EventRef event) {
         OldDiskEvidence told = oldDiskEvidence;
-        if (told == null || process == null || !diskIsOriginal) {
+        if (told == null || process == null || !diskIsOriginal()) {
             return false;
         }
         Roster roster = process.roster();
@@ -231,7 +255,7 @@ final class Machine implements Clock {
     }
 
     boolean diskIsOriginal() {
-        return diskIsOriginal;
+        return diskIsOriginal && !logIsOld;
     }
 
     boolean isAwake() {

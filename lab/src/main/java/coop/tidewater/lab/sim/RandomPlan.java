@@ -88,7 +88,8 @@ final class RandomPlan {
         if (losesDisks) {
             List<Integer> shuffled = dice.shuffled(nodes);
             liars = shuffled.subList(0, hardships.liarsBesideLostDisks());
-            faultWindows.addAll(new RandomDiskLosses(dice, nodes, endMicros).draw(shuffled, liars.size()));
+            faultWindows.addAll(new RandomDiskLosses(dice, nodes, endMicros, edition == Edition.NEWEST)
+                    .draw(shuffled, liars.size()));
         } else {
             liars = lies.liars();
         }

@@ -37,7 +37,7 @@ record Result(
                 .forEach(machine -> counts.add(
                         "links_overflowed", machine.port().queueLimits().overflows()));
         counts.add(
-                "forks_after_an_undeclared_old_disk",
+                "forks_after_a_rollback",
                 world.machines().stream().filter(Machine::hasForkedUnawares).count());
         return new Result(
                 world.plan().seed(),

@@ -113,10 +113,13 @@ interface SimFault {
     /** The process is killed, and at the end it starts again on a disk that is not as it left it. */
     record LostDisk(List<Integer> nodes, Loss loss) implements SimFault {
         enum Loss {
-            OLD_COPY,
+            /** Of the whole machine, so that nothing on it can tell. */
+            ROLLBACK,
             ONLY_THE_FOUNDING_STATE,
             EMPTY,
-            WRONG_RECORD
+            WRONG_RECORD,
+            /** Of the data folder. */
+            OLD_COPY
         }
 
         @Override
@@ -125,6 +128,7 @@ interface SimFault {
                 machine.stop(false);
                 switch (loss) {
                     case OLD_COPY -> machine.restoreBackup();
+                    case ROLLBACK -> machine.rollBack();
                     case ONLY_THE_FOUNDING_STATE -> machine.wipe(true);
                     case EMPTY -> machine.wipe(false);
                     case WRONG_RECORD -> machine.ledger().damage();

@@ -136,7 +136,7 @@ class ComingBackTest {
         script.withDepth(100)
                 .during(end - 2, end - 1.9, new SimFault.Backup(ONLY_RETURNER))
                 .during(end - 0.3, end + 0.1, new SimFault.Partition(ONLY_RETURNER, List.of(1, 2, 3, 4, 5), true))
-                .during(end, end + 0.2, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.OLD_COPY));
+                .during(end, end + 0.2, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.ROLLBACK));
         var withheld = new ArrayList<CompactEvent>();
         Result result = runWatchedBy(insider -> new Middleman() {
             @Override
@@ -162,28 +162,37 @@ class ComingBackTest {
 
     /** The one fork that no node can avoid. */
     @Test
-    void anOldDiskForksInAStallIfOnlyASilentPeerHoldsAnythingNewer() {
-        Result result = restoreInAStall(4);
+    void aRolledBackMachineForksInAStallIfOnlyASilentPeerHoldsAnythingNewer() {
+        Result result = restoreInAStall(4, SimFault.LostDisk.Loss.ROLLBACK);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(result.counts().of("forks_after_an_undeclared_old_disk")).isOne();
+        assertThat(result.counts().of("forks_after_a_rollback")).isOne();
+    }
+
+    @Test
+    void aRestoredFolderSitsOutThatSameStall() {
+        Result result = restoreInAStall(4, SimFault.LostDisk.Loss.OLD_COPY);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of("forks_after_a_rollback")).isZero();
+        assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
     @Test
     void aNodeThatIsToldOfANewerEventOfItsOwnSitsOutAStall() {
-        Result result = restoreInAStall(3.5);
+        Result result = restoreInAStall(3.5, SimFault.LostDisk.Loss.ROLLBACK);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
     /** From second 4, node 3's events reach only node 1, which nobody hears. */
-    private static Result restoreInAStall(double backupSeconds) {
+    private static Result restoreInAStall(double backupSeconds, SimFault.LostDisk.Loss loss) {
         return new Script(4)
                 .during(backupSeconds, backupSeconds + 0.01, new SimFault.Backup(List.of(3)))
                 .during(4, 12, new SimFault.Partition(List.of(1), List.of(0, 2, 3), true))
                 .during(4, 4.4, new SimFault.Partition(List.of(3), List.of(0, 2), true))
-                .during(4.3, 4.4, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.OLD_COPY))
+                .during(4.3, 4.4, new SimFault.LostDisk(List.of(3), loss))
                 .run(13);
     }
 

@@ -24,7 +24,6 @@ public final class DataFolder implements Closeable {
     private static final String OWNER = "owner";
     private static final String EVENTS = "events";
     private static final String RULES = "rules";
-    private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
 
@@ -37,19 +36,6 @@ public final class DataFolder implements Closeable {
     private DataFolder(Path folder, FileChannel lock) {
         this.folder = folder;
         this.lock = lock;
-    }
-
-    /**
-     * Says that the folder is empty because its network, or its key, is new. Any other empty folder may have belonged to a node that
-     * signed something, and so must wait for a running network.
-     */
-    public static void found(Path folder, Hash network, int id) throws IOException {
-        if (isClaimed(folder)) {
-            throw new SetupException(folder + " is already a node's data folder");
-        }
-        try (DataFolder data = open(folder, network, id)) {
-            data.write(FOUNDED, "This node has signed nothing yet.\n");
-        }
     }
 
     public static DataFolder open(Path folder, Hash network, int id) {
@@ -125,9 +111,8 @@ public final class DataFolder implements Closeable {
         return folder.resolve("ledger");
     }
 
-    /** Whether the node may take it that the log holds the last thing that it signed. */
-    public boolean isOriginal(boolean holdsOwnEvent) {
-        return (holdsOwnEvent || has(FOUNDED)) && !has(RESTORED);
+    public boolean isDeclaredRestored() {
+        return has(RESTORED);
     }
 
     public void declareRestored() throws IOException {
@@ -136,9 +121,9 @@ public final class DataFolder implements Closeable {
 
     /** From here on the log speaks for itself. To be called before anyone has seen the event. */
     public void ownEventIsDurable() throws IOException {
-        Files.deleteIfExists(folder.resolve(FOUNDED));
-        Files.deleteIfExists(folder.resolve(RESTORED));
-        FolderDisk.syncFolder(folder);
+        if (Files.deleteIfExists(folder.resolve(RESTORED))) {
+            FolderDisk.syncFolder(folder);
+        }
     }
 
     /** Keeps a damaged log for inspection, under the name that is returned. */

@@ -30,7 +30,7 @@ public record NetworkFolder(Path path) {
             Genesis genesis, int id, NodeKeys keys, Address api, Address listen, Map<String, String> extra)
             throws IOException {
         NodeFolder node = node(id);
-        DataFolder.found(node.data(), genesis.hash(), id);
+        DataFolder.open(node.data(), genesis.hash(), id).close();
         keys.write(node.keyFile());
         // Replaced at a stroke, because a node that was founded a moment ago may be reading it.
         Path draft = Files.write(node.path().resolve("genesis.new"), genesis.bytes());

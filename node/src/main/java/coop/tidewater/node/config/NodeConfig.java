@@ -80,6 +80,11 @@ public record NodeConfig(
                 settings.optional("snapshot-blocks", wholeNumber(1, 1 << 20))
                         .orElse(Cadence.STANDARD.blocksPerCheckpoint()));
         settings.rejectUnread();
+        if (config.keyFile().startsWith(config.dataFolder())) {
+            throw new SetupException(
+                    file
+                            + ": keep the keys outside the data folder, or a restored one could not be told from a current one");
+        }
         return config;
     }
 

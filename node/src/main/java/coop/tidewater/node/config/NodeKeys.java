@@ -34,13 +34,17 @@ public record NodeKeys(SigningKey nodeKey, BlsSecretKey blockKey) {
         return keys;
     }
 
-    /** Makes a file that only its owner can read. It never overwrites one, since a lost key cannot be had back. */
+    /**
+     * For keys that have signed nothing yet. It makes a file that only its owner can read, and never overwrites one, since a
+     * lost key cannot be had back.
+     */
     public void write(Path file) throws IOException {
         String text = "# A node's secret keys. Never run two nodes with them at once.\n"
                 + "node-key = " + HexFormat.of().formatHex(nodeKey.seed()) + "\n"
                 + "block-key = " + HexFormat.of().formatHex(blockKey.seed()) + "\n";
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        LastSigned.begin(file, nodeKey.publicKey());
     }
 
     public Seat seat(int id, PublicKey operatorKey, Address address) {

@@ -24,7 +24,8 @@ public final class EventLog {
     public static final int SEGMENT_BYTES = 8 << 20;
 
     private static final System.Logger LOG = System.getLogger(EventLog.class.getName());
-    private static final Comparator<Event> CHAIN_ORDER = Comparator.comparingLong(Event::epoch)
+    /** Of one node's events. */
+    public static final Comparator<Event> CHAIN_ORDER = Comparator.comparingLong(Event::epoch)
             .thenComparingLong(event -> event.ref().packedSlot());
 
     private enum Kind {

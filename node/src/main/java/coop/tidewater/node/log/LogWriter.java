@@ -1,5 +1,6 @@
 package coop.tidewater.node.log;
 
+import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.protocol.event.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link EventLog} on a thread of its own. Syncs that are asked for while the disk is busy become one.
@@ -38,24 +40,30 @@ public final class LogWriter {
     private final Executor thread;
     private final BooleanSupplier hasStopped;
     private final LongConsumer synced;
-    private final Step firstOwnEventSynced;
+    private final LastSigned lastSigned;
+    private final Step ownEventSynced;
     private final Semaphore roomBytes = new Semaphore(MAX_BACKLOG_BYTES);
     private final List<Entry> batch = new ArrayList<>();
     private final Queue<Entry> handedOver = new ConcurrentLinkedQueue<>();
     private volatile long requestedMark;
 
     private long syncedMark;
-    private boolean hasAppendedOwn;
-    private boolean hasSyncedOwn;
+    private @Nullable Event unsyncedOwn;
 
     /** @param thread runs tasks in order, and none once it {@code hasStopped}, as it does after one has failed */
     public LogWriter(
-            EventLog log, Executor thread, BooleanSupplier hasStopped, LongConsumer synced, Step firstOwnEventSynced) {
+            EventLog log,
+            Executor thread,
+            BooleanSupplier hasStopped,
+            LongConsumer synced,
+            LastSigned lastSigned,
+            Step ownEventSynced) {
         this.log = log;
         this.thread = thread;
         this.hasStopped = hasStopped;
         this.synced = synced;
-        this.firstOwnEventSynced = firstOwnEventSynced;
+        this.lastSigned = lastSigned;
+        this.ownEventSynced = ownEventSynced;
     }
 
     public void append(Event event, boolean own) {
@@ -99,8 +107,11 @@ public final class LogWriter {
 
     private void appendHandedOver() throws IOException {
         for (Entry entry = handedOver.poll(); entry != null; entry = handedOver.poll()) {
+            if (entry.own()) {
+                lastSigned.requireNew(entry.event());
+                unsyncedOwn = entry.event();
+            }
             log.append(entry.event(), entry.own());
-            hasAppendedOwn |= entry.own();
             roomBytes.release(weightOf(entry.event()));
         }
     }
@@ -111,9 +122,10 @@ public final class LogWriter {
         if (mark > syncedMark) {
             appendHandedOver();
             log.sync();
-            if (hasAppendedOwn && !hasSyncedOwn) {
-                firstOwnEventSynced.run();
-                hasSyncedOwn = true;
+            if (unsyncedOwn != null) {
+                lastSigned.advanceTo(unsyncedOwn);
+                unsyncedOwn = null;
+                ownEventSynced.run();
             }
             syncedMark = mark;
             synced.accept(mark);

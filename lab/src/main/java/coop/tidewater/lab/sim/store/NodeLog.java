@@ -2,11 +2,16 @@ package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.protocol.event.Event;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's event log, which outlives its process. */
 public interface NodeLog {
     /** All that it holds, in the order written. */
     List<Event> open();
+
+    /** The highest event that the node has signed, of those that an open log holds. */
+    @Nullable
+    Event ownNewest();
 
     /** Appends the events and syncs. */
     void write(List<Entry> entries);

@@ -61,6 +61,11 @@ public final class RealLog implements NodeLog {
     }
 
     @Override
+    public @Nullable Event ownNewest() {
+        return log().ownNewest();
+    }
+
+    @Override
     public void write(List<Entry> entries) {
         try {
             appendAndSync(entries);

@@ -20,6 +20,11 @@ public final class StandInLog implements NodeLog {
     }
 
     @Override
+    public @Nullable Event ownNewest() {
+        return ownNewest;
+    }
+
+    @Override
     public void write(List<Entry> entries) {
         for (Entry entry : entries) {
             events.addLast(entry.event());

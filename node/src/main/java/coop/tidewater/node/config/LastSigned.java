@@ -1,0 +1,117 @@
+package coop.tidewater.node.config;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slot of the last event that a node's key has signed, kept in a file beside that key, where a restored data folder does
+ * not take it back. It is written after the event log and before anyone sees the event. So a log that ends before it is an old
+ * one, and a crash never makes a current one look old. For one thread at a time.
+ */
+public final class LastSigned {
+    /** Overwritten in place and within one sector, so that it takes one write and no change of the file's length. */
+    private static final int FILE_BYTES = 256;
+
+    private record Place(long epoch, long packedSlot) {
+        static final Place NOTHING = new Place(0, -1);
+
+        static Place of(@Nullable Event event) {
+            return event == null
+                    ? NOTHING
+                    : new Place(event.epoch(), event.ref().packedSlot());
+        }
+
+        boolean isBefore(Place other) {
+            return epoch < other.epoch || (epoch == other.epoch && packedSlot < other.packedSlot);
+        }
+    }
+
+    private final Path file;
+    private final PublicKey key;
+
+    /** Absent if the file is missing, damaged or of another key. That key may then have signed anything. */
+    private @Nullable Place place;
+
+    private LastSigned(Path keyFile, PublicKey key) {
+        this.file = keyFile.resolveSibling(keyFile.getFileName() + ".signed");
+        this.key = key;
+    }
+
+    /** For a key that has just been made. */
+    static void begin(Path keyFile, PublicKey key) throws IOException {
+        new LastSigned(keyFile, key).write(Place.NOTHING);
+    }
+
+    public static LastSigned read(Path keyFile, PublicKey key) throws IOException {
+        var record = new LastSigned(keyFile, key);
+        byte[] bytes = Files.exists(record.file) ? Files.readAllBytes(record.file) : new byte[0];
+        try {
+            var in = new Decoder(bytes);
+            var found = new Place(in.varint(), in.varint() - 1);
+            record.place = Arrays.equals(bytes, record.encode(found)) ? found : null;
+        } catch (MalformedException damaged) {
+            // It stays unknown.
+        }
+        return record;
+    }
+
+    /** Whether a log with this as its newest own event holds all that the key has ever shown to anyone. */
+    public boolean isCoveredBy(@Nullable Event logged) {
+        return place != null && !Place.of(logged).isBefore(place);
+    }
+
+    /** A crash may have come between the log and this file. The node is about to show that event, so it must count. */
+    public void catchUpWith(@Nullable Event logged) throws IOException {
+        if (place != null && place.isBefore(Place.of(logged))) {
+            write(Place.of(logged));
+        }
+    }
+
+    /** The guard never allows this while fewer than a third are faulty. Beyond that bound, a halt is better than a fork. */
+    public void requireNew(Event own) {
+        if (place != null && !place.isBefore(Place.of(own))) {
+            throw new IllegalStateException(
+                    "this node was about to show " + own + ", but " + file + " says that it has signed later");
+        }
+    }
+
+    /** The event is in the log, which is synced, and nobody has seen it yet. */
+    public void advanceTo(Event own) throws IOException {
+        write(Place.of(own));
+    }
+
+    private void write(Place next) throws IOException {
+        try (var channel = FileChannel.open(file, CREATE, WRITE)) {
+            for (var rest = ByteBuffer.wrap(encode(next)); rest.hasRemaining(); ) {
+                channel.write(rest);
+            }
+            channel.truncate(FILE_BYTES).force(false);
+        }
+        if (place == null) {
+            FolderDisk.syncFolder(file.toAbsolutePath().resolveSibling("."));
+        }
+        place = next;
+    }
+
+    private byte[] encode(Place signed) {
+        var out = new Encoder(FILE_BYTES).varint(signed.epoch).varint(signed.packedSlot + 1);
+        key.encode(out);
+        Hash.of(out).encode(out);
+        return Arrays.copyOf(out.toBytes(), FILE_BYTES);
+    }
+}

@@ -1,0 +1,85 @@
+package coop.tidewater.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LastSignedTest {
+    private final NodeKeys keys = NodeKeys.generate();
+    private Path keyFile;
+    private Path file;
+
+    @BeforeEach
+    void makeKeys(@TempDir Path folder) throws IOException {
+        keyFile = folder.resolve("node.key");
+        file = folder.resolve("node.key.signed");
+        keys.write(keyFile);
+    }
+
+    private LastSigned read() throws IOException {
+        return LastSigned.read(keyFile, keys.nodeKey().publicKey());
+    }
+
+    private Event event(long epoch, long round, int index) {
+        return Event.create(
+                Hash.ZERO,
+                epoch,
+                new Slot(1, round, index),
+                List.of(),
+                0,
+                Payload.EMPTY,
+                hash -> keys.nodeKey().sign(hash.bytes()));
+    }
+
+    @Test
+    void onlyALogThatReachesTheLastSlotIsCurrent() throws IOException {
+        assertThat(read().isCoveredBy(null)).isTrue();
+        read().advanceTo(event(1, 5, 1));
+
+        assertThat(read().isCoveredBy(null)).isFalse();
+        assertThat(read().isCoveredBy(event(0, 9, 0))).isFalse();
+        assertThat(read().isCoveredBy(event(1, 5, 0))).isFalse();
+        assertThat(read().isCoveredBy(event(1, 5, 1))).isTrue();
+        assertThatThrownBy(() -> read().requireNew(event(1, 5, 1))).hasMessageContaining("has signed later");
+    }
+
+    @Test
+    void anEventThatOnlyReachedTheLogCountsFromTheNextStart() throws IOException {
+        read().advanceTo(event(0, 5, 0));
+        read().catchUpWith(event(0, 6, 0));
+        read().catchUpWith(event(0, 4, 0));
+
+        assertThat(read().isCoveredBy(event(0, 5, 0))).isFalse();
+        assertThat(read().isCoveredBy(event(0, 6, 0))).isTrue();
+    }
+
+    @Test
+    void aFileThatIsOfAnotherKeyOrDamagedOrMissingVouchesForNoLog() throws IOException {
+        Event newest = event(9, 9, 0);
+        assertThat(LastSigned.read(keyFile, SigningKey.generate().publicKey()).isCoveredBy(newest))
+                .isFalse();
+
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] ^= 1;
+        Files.write(file, bytes);
+        assertThat(read().isCoveredBy(newest)).isFalse();
+
+        Files.delete(file);
+        read().catchUpWith(newest);
+        assertThat(read().isCoveredBy(newest)).isFalse();
+        read().advanceTo(newest);
+        assertThat(read().isCoveredBy(newest)).isTrue();
+    }
+}
