@@ -128,11 +128,11 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
         return lost != null && System.nanoTime() - dialledNanos > REDIAL_DELAY.toNanos();
     }
 
-    void add(Call<?> call) {
+    void add(Call<?> call, int maxOpenCalls) {
         if (lost != null) {
             call.fail(new Problem(Code.UNREACHABLE, lost.detail()));
-        } else if (unsent.size() + sent.size() >= MAX_OPEN_CALLS) {
-            call.fail(new Problem(Code.TOO_MANY, node + " has yet to answer " + MAX_OPEN_CALLS + " requests"));
+        } else if (unsent.size() + sent.size() >= maxOpenCalls) {
+            call.fail(new Problem(Code.TOO_MANY, node + " has yet to answer " + maxOpenCalls + " requests"));
         } else {
             unsent.add(call);
         }

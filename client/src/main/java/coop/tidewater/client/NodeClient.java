@@ -34,6 +34,7 @@ public final class NodeClient implements AutoCloseable {
     private final Verifier verifier;
     private final EventLoop loop;
     private final long lingerNanos;
+    private final int maxOpenCalls;
     private final boolean wantsAcknowledgements;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sendPending = new AtomicBoolean();
@@ -41,10 +42,11 @@ public final class NodeClient implements AutoCloseable {
     private @Nullable Connection connection;
     private boolean closed;
 
-    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger, boolean wantsAcknowledgements) {
+    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger, int maxOpenCalls, boolean wantsAcknowledgements) {
         this.endpoint = endpoint;
         this.verifier = verifier;
         this.loop = loop;
+        this.maxOpenCalls = maxOpenCalls;
         this.lingerNanos = linger.toNanos();
         this.wantsAcknowledgements = wantsAcknowledgements;
     }
@@ -136,7 +138,7 @@ public final class NodeClient implements AutoCloseable {
         }
         // Only those that are here now: a failed call's owner may ask again at once, and must not keep this thread.
         for (int count = calls.size(); count > 0; count--) {
-            connection.add(calls.remove());
+            connection.add(calls.remove(), maxOpenCalls);
         }
         connection.flush();
     }

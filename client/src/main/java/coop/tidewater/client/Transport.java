@@ -13,13 +13,22 @@ import java.util.concurrent.TimeUnit;
 public final class Transport implements AutoCloseable {
     private final EventLoopGroup threads;
     private final Duration linger;
+    private final int maxOpenCalls;
 
     public Transport(int threadCount) {
         this(threadCount, Duration.ZERO);
     }
 
-    /** @param linger how long a request waits for others to share its message, which saves both ends system calls */
     public Transport(int threadCount, Duration linger) {
+        this(threadCount, linger, Connection.MAX_OPEN_CALLS);
+    }
+
+    /**
+     * @param linger how long a request waits for others to share its message, which saves both ends system calls
+     * @param maxOpenCalls on one connection. A proxy needs many: what it refuses loses its place in an overloaded node's queue.
+     */
+    public Transport(int threadCount, Duration linger, int maxOpenCalls) {
+        this.maxOpenCalls = maxOpenCalls;
         this.threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("client", true), NioIoHandler.newFactory());
         this.linger = linger;
@@ -27,12 +36,12 @@ public final class Transport implements AutoCloseable {
 
     /** Returns at once: the connection is made when it is first needed, and again whenever it has been lost. */
     public NodeClient connect(Endpoint endpoint, Verifier verifier) {
-        return new NodeClient(endpoint, verifier, threads.next(), linger, false);
+        return new NodeClient(endpoint, verifier, threads.next(), linger, maxOpenCalls, false);
     }
 
     /** The same, and the node is asked to acknowledge each action that it takes. */
     public NodeClient connectAcknowledged(Endpoint endpoint, Verifier verifier) {
-        return new NodeClient(endpoint, verifier, threads.next(), linger, true);
+        return new NodeClient(endpoint, verifier, threads.next(), linger, maxOpenCalls, true);
     }
 
     /** Without TLS. */

@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import java.util.function.Function;
+import coop.tidewater.lab.check.Outage;
+
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.ClientOption;
@@ -82,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
         Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
         var crowding = new Crowding(processes, Runtime.getRuntime().availableProcessors());
         Map<String, Object> options = new LinkedHashMap<>();
-        ShareRecord record;
+        List<ShareRecord> records;
         try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
             output.progress("founding %,d members, %,d spaces and %s GB of posts"
                     .formatted(
@@ -94,7 +97,7 @@ public final class BenchCommand implements Callable<Integer> {
                 output.progress("starting " + plan.nodes() + " nodes");
                 network.start();
                 cores.confineRunner();
-                record = run(plan, network, genesis, crowding.countdown());
+                records = run(plan, network, genesis, crowding.countdown());
             } finally {
                 tellOfLogs(network);
             }
@@ -114,26 +117,28 @@ public final class BenchCommand implements Callable<Integer> {
                     Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));
             options.put("proxy_tick_p99_ms", network.proxyTickP99Millis());
         }
-        return output.report(plan, options, List.of(record));
+        return output.report(plan, options, records);
     }
 
-    private ShareRecord run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
+    private List<ShareRecord> run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
             throws InterruptedException, ExecutionException {
-        try (var clients = new ClientMachine(
-                        plan,
-                        Share.WHOLE,
-                        client.kind(),
-                        genesis.hash(),
-                        network.endpoints(),
-                        wide,
-                        findings,
-                        output::progress);
+        Function<Share, ClientMachine> connect = share -> new ClientMachine(
+                plan,
+                share,
+                client.kind(),
+                genesis.hash(),
+                network.endpoints(),
+                wide,
+                share.index() == 0 ? findings : new Findings(),
+                line -> output.progress(share.equals(Share.WHOLE) ? line : "share " + share.index() + ": " + line));
+        try (var clients = ClientMachines.of(plan.workload(), realNodes == null ? plan.nodes() : realNodes, connect);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
-            List<Integer> unready = clients.awaitNodes(() ->
-                    Instant.now().isAfter(deadline) || !findings.violations().isEmpty());
-            if (!unready.isEmpty()) {
-                throw new IllegalStateException("nodes " + unready + " did not start to serve");
+            BooleanSupplier givesUp = () -> Instant.now().isAfter(deadline) || !findings.violations().isEmpty();
+            for (List<Integer> unready : clients.each((machine, _) -> machine.awaitNodes(givesUp))) {
+                if (!unready.isEmpty()) {
+                    throw new IllegalStateException("nodes " + unready + " did not start to serve");
+                }
             }
             RunClock clock = RunClock.startingAt(Instant.now().plus(countdown));
             hasAbuseBegun = () -> clock.seconds() >= plan.workload().abuseSeconds();
@@ -142,10 +147,11 @@ public final class BenchCommand implements Callable<Integer> {
             Thread.ofPlatform().name("faults").daemon().start(faults);
             try {
                 output.progress("running for %.0f s".formatted(plan.workload().seconds()));
-                Performance performance = clients.drive(clock);
+                List<Performance> performances = clients.each((machine, _) -> machine.drive(clock));
                 Saboteur.Deeds deeds = faults.get();
-                deeds.operatorsReceipts().forEach(clients::alsoHold);
-                return clients.check(performance, timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0));
+                deeds.operatorsReceipts().forEach(clients.all().getFirst()::alsoHold);
+                List<Outage> outages = timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0);
+                return clients.each((machine, share) -> machine.check(performances.get(share), outages));
             } finally {
                 faults.cancel(true);
             }

@@ -87,7 +87,7 @@ final class ClientMachine implements AutoCloseable {
         this.progress = progress;
         history = new ClientHistory(findings);
         transport = new Transport(
-                Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER);
+                Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER, Integer.MAX_VALUE);
         verifier = new Verifier(network);
         connections = new Connections(
                 transport,

@@ -138,6 +138,7 @@ final class Crowd {
         for (int phase = cue.due().phase(); phase < phaseEndSeconds.length; phase++) {
             if (receiptSeconds < phaseEndSeconds[phase]) {
                 tally.receiptsByPhase()[phase]++;
+                tally.receiptsBySecond()[(int) receiptSeconds]++;
                 return;
             }
         }

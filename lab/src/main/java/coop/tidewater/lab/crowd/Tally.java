@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 public record Tally(
         List<Waits> byPhase,
         long[] receiptsByPhase,
+        long[] receiptsBySecond,
         List<Waits> byCoop,
         Waits healthyEntry,
         Waits sparedEntry,
@@ -38,6 +39,7 @@ public record Tally(
         return new Tally(
                 several(phases),
                 new long[phases],
+                new long[(int) workload.seconds() + 1],
                 several(workload.coops()),
                 new Waits(),
                 new Waits(),
@@ -54,6 +56,7 @@ public record Tally(
         addEach(byCoop, other.byCoop);
         addEach(bySecond, other.bySecond);
         Arrays.setAll(receiptsByPhase, phase -> receiptsByPhase[phase] + other.receiptsByPhase[phase]);
+        Arrays.setAll(receiptsBySecond, second -> receiptsBySecond[second] + other.receiptsBySecond[second]);
         watchedEntry.add(other.watchedEntry);
         healthyEntry.add(other.healthyEntry);
         sparedEntry.add(other.sparedEntry);

@@ -23,6 +23,7 @@ public record Report(
         Percentiles waitMs,
         List<Phase> phases,
         @JsonProperty("p99_ms_by_second") List<Double> p99MsBySecond,
+        List<Long> receiptedBySecond,
         Percentiles healthyEntryWaitMs,
         Percentiles sparedEntryWaitMs,
         @JsonProperty("worst_coop_p99_ms") double worstCoopP99Ms,

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.report;
 
+import java.util.Arrays;
+
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
@@ -56,6 +58,7 @@ public final class Reporter {
                         .mapToObj(this::phase)
                         .toList(),
                 tally.bySecond().stream().map(second -> second.millisAt(99)).toList(),
+                Arrays.stream(tally.receiptsBySecond()).boxed().toList(),
                 Percentiles.of(tally.healthyEntry()),
                 Percentiles.of(tally.sparedEntry()),
                 tally.worstCoopP99Millis(),
