@@ -132,7 +132,7 @@ final class SimulatedApi {
                 action.signer(),
                 coop,
                 population.sizeOf(coop),
-                isRepeat);
+                isRepeat, 0);
     }
 
     private boolean joins(Waiter waiter) {

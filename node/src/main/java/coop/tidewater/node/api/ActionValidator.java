@@ -1,5 +1,7 @@
 package coop.tidewater.node.api;
 
+import java.util.concurrent.TimeUnit;
+
 import coop.tidewater.ledger.Affiliation;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.action.Action;
@@ -64,7 +66,8 @@ final class ActionValidator {
                         action.signer(),
                         coop.coop(),
                         coop.weight(),
-                        submit.isRepeat());
+                        submit.isRepeat(),
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ticket.arrivalNanos()));
                 Optional<Response> answer = answerAtOnce(action, incoming);
                 // A node that lags passes actions on, but says nothing that rests on its old state.
                 answer.map(said -> status.isServing() ? said : Reads.notReady(status))

@@ -75,6 +75,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     private final Services services;
     private final ClientSocket socket;
     private final Lane actions;
+    private final Lane repeats;
     private final Lane reads;
     private final Lane downloads;
     private final Queue<Batch> batches = new ArrayDeque<>(1);
@@ -107,9 +108,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
         this.source = source;
         this.services = services;
         this.socket = new ClientSocket(source, services.uplink(), this::update);
-        this.actions = new Lane(source, services.actions(), this::writeAnswers);
-        this.reads = new Lane(source, services.reads(), this::writeAnswers);
-        this.downloads = new Lane(source, services.downloads(), this::writeAnswers);
+        this.actions = new Lane(source, source::path, services.actions(), this::writeAnswers);
+        this.repeats = new Lane(source, source::pathOfRepeats, services.actions(), this::writeAnswers);
+        this.reads = new Lane(source, source::path, services.reads(), this::writeAnswers);
+        this.downloads = new Lane(source, source::path, services.downloads(), this::writeAnswers);
         channel.closeFuture().addListener(_ -> close());
     }
 
@@ -183,7 +185,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     private boolean canProceed() {
         return (!batches.isEmpty() || (socket.unreadBytes() > 0 && !isLeaving))
-                && actions.size() / ACTIONS_PER_READ + openReads < window
+                && (actions.size() + repeats.size()) / ACTIONS_PER_READ + openReads < window
                 && !isCongested()
                 && !isHeld
                 && !isClosed;
@@ -223,10 +225,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
             count(ticket, 1);
             switch (ticket.request()) {
                 case Request.Submit submit
-                when submit.isRepeat() && actions.size() > Source.Rank.HUB.window / 2 -> ticket.answer(SHED);
-                case Request.Submit _ -> {
+                when submit.isRepeat() && repeats.size() >= Source.Rank.MEMBER.window -> ticket.answer(SHED);
+                case Request.Submit submit -> {
                     submittedMillis = Source.nowMillis();
-                    actions.add(ticket);
+                    (submit.isRepeat() ? repeats : actions).add(ticket);
                 }
                 case Request.Read _ when isHoldingUpActions() -> ticket.answer(SHED);
                 case Request.Blocks _, Request.StateHashAt _ -> downloads.add(ticket);
@@ -354,6 +356,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
         }
         if (!isCongested()) {
             actions.askForTurn();
+            repeats.askForTurn();
             reads.askForTurn();
             downloads.askForTurn();
         }
@@ -399,7 +402,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
             isClosed = true;
             services.limiter().closed(this);
             source.cancelJobs();
-            List.of(actions, reads, downloads).forEach(Lane::clear);
+            List.of(actions, repeats, reads, downloads).forEach(Lane::clear);
             batches.clear();
             answered.clear();
             responder = null;

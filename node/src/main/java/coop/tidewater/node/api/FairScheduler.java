@@ -30,9 +30,9 @@ final class FairScheduler {
         private final LongSupplier work;
         private final Runnable then;
 
-        private Job(Source source, LongSupplier work, Runnable then) {
+        private Job(Source source, List<FairShare> path, LongSupplier work, Runnable then) {
             this.source = source;
-            this.path = source.path();
+            this.path = path;
             this.work = work;
             this.then = then;
         }
@@ -74,7 +74,11 @@ final class FairScheduler {
      * @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first.
      */
     void schedule(Source source, LongSupplier work, Runnable then) {
-        var job = new Job(source, work, then);
+        schedule(source, source.path(), work, then);
+    }
+
+    void schedule(Source source, List<FairShare> path, LongSupplier work, Runnable then) {
+        var job = new Job(source, path, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
         dispatchSoon();

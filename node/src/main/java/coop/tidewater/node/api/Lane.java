@@ -1,5 +1,8 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.replica.host.FairShare;
+import java.util.function.Supplier;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,13 +15,15 @@ final class Lane {
     record Destination(FairScheduler scheduler, int requestsPerTurn, ToLongFunction<List<Ticket>> work) {}
 
     private final Source source;
+    private final Supplier<List<FairShare>> path;
     private final Destination destination;
     private final Runnable afterTurn;
     private final Queue<Ticket> queue = new ArrayDeque<>(1);
     private boolean hasTurn;
 
-    Lane(Source source, Destination destination, Runnable afterTurn) {
+    Lane(Source source, Supplier<List<FairShare>> path, Destination destination, Runnable afterTurn) {
         this.source = source;
+        this.path = path;
         this.destination = destination;
         this.afterTurn = afterTurn;
     }
@@ -40,7 +45,7 @@ final class Lane {
             turn.add(queue.remove());
         }
         hasTurn = true;
-        destination.scheduler().schedule(source, () -> destination.work().applyAsLong(turn), () -> {
+        destination.scheduler().schedule(source, path.get(), () -> destination.work().applyAsLong(turn), () -> {
             hasTurn = false;
             afterTurn.run();
         });

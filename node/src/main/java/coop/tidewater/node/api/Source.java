@@ -17,6 +17,9 @@ final class Source {
     private static final double EARNINGS_MEMORY_MILLIS = 60_000;
     private static final long ORIGIN_NANOS = System.nanoTime();
 
+    /** Under overload nearly all of them are copies of what waits at another node, and there are ten to each first copy. */
+    private static final FairShare HUBS_REPEATS = new FairShare("repeats", Rank.HUB.weight / 32.0);
+
     /** Earned by receipts, of which an account counts one in a block: that takes keys, and draws on their quotas. */
     enum Rank {
         STRANGER(0, 1, 64),
@@ -90,6 +93,10 @@ final class Source {
 
     List<FairShare> path() {
         return List.of(home.earnings.rank().share(), prefix, address, rank().share(), connection);
+    }
+
+    List<FairShare> pathOfRepeats() {
+        return home.earnings.rank() == Rank.HUB ? List.of(HUBS_REPEATS, prefix, address, rank().share(), connection) : path();
     }
 
     Rank rank() {

@@ -8,8 +8,9 @@ import coop.tidewater.protocol.event.Item;
  * @param payments how many it makes in bulk
  * @param coopWeight the co-op's part of the network's capacity, against that of the others
  * @param isRepeat the client says that other nodes may have it too, so all hand it to one forwardee
+ * @param waitedMillis how long it stood at this node's door
  */
-public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat) {
+public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat, long waitedMillis) {
     /** What an action takes beside its own bytes: in memory while it waits, and as the work of checking and applying it. */
     public static final long OVERHEAD_BYTES = 512;
 

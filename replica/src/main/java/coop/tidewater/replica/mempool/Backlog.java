@@ -135,7 +135,7 @@ final class Backlog {
         lines.forEachHead(heads::add);
         long oldestMillis = heads.stream()
                 .filter(head -> !head.isBulk)
-                .mapToLong(head -> head.queuedMillis)
+                .mapToLong(head -> head.queuedMillis - head.action.waitedMillis())
                 .min()
                 .orElse(nowMillis);
         window.steer(nowMillis, lagMillis, nowMillis - oldestMillis);

@@ -112,6 +112,6 @@ class BacklogTest {
     private IncomingAction action(long account, int coop, int bytes, boolean isRepeat) {
         byte[] content = new byte[bytes];
         random.nextBytes(content);
-        return new IncomingAction(new Item(content), 0, account, coop, 1, isRepeat);
+        return new IncomingAction(new Item(content), 0, account, coop, 1, isRepeat, 0);
     }
 }

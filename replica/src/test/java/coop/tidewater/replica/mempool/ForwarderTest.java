@@ -94,7 +94,7 @@ class ForwarderTest {
     private List<ForwardBatch> forwardAllThatFits() {
         node.sent.clear();
         forwarder.review(view);
-        while (forwarder.forward(new Outgoing(new IncomingAction(anyItem(), 0, 0, 0, 1, false), false, 0), view)) {}
+        while (forwarder.forward(new Outgoing(new IncomingAction(anyItem(), 0, 0, 0, 1, false, 0), false, 0), view)) {}
         forwarder.flush();
         return node.sent.stream().map(sent -> (ForwardBatch) sent.message()).toList();
     }
