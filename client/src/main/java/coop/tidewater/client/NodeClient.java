@@ -42,7 +42,13 @@ public final class NodeClient implements AutoCloseable {
     private @Nullable Connection connection;
     private boolean closed;
 
-    NodeClient(Endpoint endpoint, Verifier verifier, EventLoop loop, Duration linger, int maxOpenCalls, boolean wantsAcknowledgements) {
+    NodeClient(
+            Endpoint endpoint,
+            Verifier verifier,
+            EventLoop loop,
+            Duration linger,
+            int maxOpenCalls,
+            boolean wantsAcknowledgements) {
         this.endpoint = endpoint;
         this.verifier = verifier;
         this.loop = loop;

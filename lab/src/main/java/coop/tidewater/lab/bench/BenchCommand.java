@@ -1,9 +1,7 @@
 package coop.tidewater.lab.bench;
 
-import java.util.function.Function;
-import coop.tidewater.lab.check.Outage;
-
 import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Outage;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.ClientOption;
 import coop.tidewater.lab.crowd.Performance;
@@ -24,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -134,7 +133,8 @@ public final class BenchCommand implements Callable<Integer> {
         try (var clients = ClientMachines.of(plan.workload(), realNodes == null ? plan.nodes() : realNodes, connect);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
-            BooleanSupplier givesUp = () -> Instant.now().isAfter(deadline) || !findings.violations().isEmpty();
+            BooleanSupplier givesUp = () ->
+                    Instant.now().isAfter(deadline) || !findings.violations().isEmpty();
             for (List<Integer> unready : clients.each((machine, _) -> machine.awaitNodes(givesUp))) {
                 if (!unready.isEmpty()) {
                     throw new IllegalStateException("nodes " + unready + " did not start to serve");

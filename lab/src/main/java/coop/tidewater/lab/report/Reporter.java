@@ -1,7 +1,5 @@
 package coop.tidewater.lab.report;
 
-import java.util.Arrays;
-
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
@@ -14,6 +12,7 @@ import coop.tidewater.lab.workload.Abuser;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -50,6 +50,10 @@ final class SimulatedApi {
     private static final int RECEIPT_BYTES = 500;
 
     private static final int READ_ANSWER_BYTES = 1_080;
+
+    /** A shared connection sends each as its difference from the last: 855 bytes for both, from the busiest node of 300. */
+    private static final double SHARE_LEFT_BY_DELTAS = 0.55;
+
     private static final int REFUSAL_BYTES = 100;
     private static final int READ_BYTES = 20;
     private static final int ACKNOWLEDGEMENT_BYTES = 5;
@@ -132,7 +136,8 @@ final class SimulatedApi {
                 action.signer(),
                 coop,
                 population.sizeOf(coop),
-                isRepeat, 0);
+                isRepeat,
+                0);
     }
 
     private boolean joins(Waiter waiter) {
@@ -254,7 +259,10 @@ final class SimulatedApi {
 
     private void reply(Client client, int sizeBytes, Runnable arrival) {
         if (machine.middleman().answersClients()) {
-            send(client, sizeBytes + (client.isDevice ? DEVICE_ANSWER_BYTES : 0), arrival);
+            send(
+                    client,
+                    client.isDevice ? sizeBytes + DEVICE_ANSWER_BYTES : (int) (sizeBytes * SHARE_LEFT_BY_DELTAS),
+                    arrival);
         }
     }
 

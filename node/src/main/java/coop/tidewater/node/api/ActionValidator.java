@@ -1,7 +1,5 @@
 package coop.tidewater.node.api;
 
-import java.util.concurrent.TimeUnit;
-
 import coop.tidewater.ledger.Affiliation;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.action.Action;
@@ -18,6 +16,7 @@ import coop.tidewater.replica.host.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The checks that an action passes, on the intake threads, before the {@link PendingActions} takes it. */
 final class ActionValidator {

@@ -1,12 +1,11 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.replica.host.FairShare;
-import java.util.function.Supplier;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** One connection's requests for one pool of threads, which serves them a short turn at a time. Only the I/O thread uses it. */
@@ -45,10 +44,12 @@ final class Lane {
             turn.add(queue.remove());
         }
         hasTurn = true;
-        destination.scheduler().schedule(source, path.get(), () -> destination.work().applyAsLong(turn), () -> {
-            hasTurn = false;
-            afterTurn.run();
-        });
+        destination
+                .scheduler()
+                .schedule(source, path.get(), () -> destination.work().applyAsLong(turn), () -> {
+                    hasTurn = false;
+                    afterTurn.run();
+                });
     }
 
     void clear() {

@@ -96,7 +96,9 @@ final class Source {
     }
 
     List<FairShare> pathOfRepeats() {
-        return home.earnings.rank() == Rank.HUB ? List.of(HUBS_REPEATS, prefix, address, rank().share(), connection) : path();
+        return home.earnings.rank() == Rank.HUB
+                ? List.of(HUBS_REPEATS, prefix, address, rank().share(), connection)
+                : path();
     }
 
     Rank rank() {

@@ -10,7 +10,8 @@ import coop.tidewater.protocol.event.Item;
  * @param isRepeat the client says that other nodes may have it too, so all hand it to one forwardee
  * @param waitedMillis how long it stood at this node's door
  */
-public record IncomingAction(Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat, long waitedMillis) {
+public record IncomingAction(
+        Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat, long waitedMillis) {
     /** What an action takes beside its own bytes: in memory while it waits, and as the work of checking and applying it. */
     public static final long OVERHEAD_BYTES = 512;
 
