@@ -2,11 +2,15 @@
 import {
   type AnyEntry,
   accountName,
+  type Board,
   Malformed,
+  type Mandate,
+  type Motion,
   NoAnswer,
   type Operation,
   type Reason,
   type Setback,
+  toHex,
   Unproved,
   type Verdict,
 } from "../src/index.ts";
@@ -37,6 +41,49 @@ export const ageWarning = (millis: number) =>
     ? `No node has a current answer: the newest is ${span(millis)} old. The nodes that were asked lag or lie, or the network stands still, or this device's clock is ahead.`
     : `The newest answer is dated ${span(-millis)} from now. Either this device's clock is behind, or the network's is ahead.`;
 
+/** Long enough that nobody can make a key to match it, and short enough to read out over the phone. */
+export const keyWords = (key: Uint8Array) =>
+  toHex(key.subarray(0, 8))
+    .toUpperCase()
+    .replace(/(....)(?!$)/g, "$1-");
+
+export function monthWords(month: bigint): string {
+  const [, , name, year] = new Date(Date.UTC(1970, Number(month))).toUTCString().split(" ");
+  return year ? `${name} ${year}` : "a month beyond the calendar";
+}
+
+export const mandateWords = (mandate: Mandate) =>
+  mandate.kind === "monthly"
+    ? `${credits(mandate.amount)} a month to ${accountName(mandate.recipient)} for “${mandate.name}”, from ${monthWords(mandate.nextMonth)}`
+    : `${credits(mandate.credits)} in the run “${mandate.run.name}” (${counted(mandate.run.rows, "row")}, fingerprint ${keyWords(mandate.run.root)})`;
+
+export function boardWords({ areOfficers, trustees, quorum, delaySeconds }: Board): string {
+  const names = trustees.map(({ account }) => accountName(account)).join(", ");
+  if (areOfficers) return `the officers ${names}, of whom ${quorum} decide`;
+  return names
+    ? `the guardians ${names}, of whom ${quorum} decide after ${span(1000 * Number(delaySeconds))}`
+    : "no guardians";
+}
+
+export function motionWords(motion: Motion): string {
+  switch (motion.kind) {
+    case "withdraw":
+      return "take a vote back";
+    case "halt":
+      return "lock the account";
+    case "keepOnly":
+      return `keep only the device ${keyWords(motion.key)}`;
+    case "revoke":
+      return `remove the key ${keyWords(motion.key)}`;
+    case "appoint":
+      return `have ${boardWords(motion.board)}`;
+    case "grant":
+      return `pay ${mandateWords(motion.mandate)}`;
+    case "cancel":
+      return `cancel “${motion.name}”`;
+  }
+}
+
 export function operationWords(operation: Operation): string {
   switch (operation.kind) {
     case "transfer":
@@ -47,6 +94,14 @@ export function operationWords(operation: Operation): string {
       return "Enrol a member";
     case "rotateKey":
       return "Change to a new key";
+    case "addKey":
+      return `Add the device ${keyWords(operation.newKey.key)}`;
+    case "vote":
+      return `For ${accountName(operation.account)}: ${motionWords(operation.motion)}`;
+    case "recover":
+      return `For ${accountName(operation.account)}: ${motionWords({ kind: "keepOnly", key: operation.newKey.key })}`;
+    case "collect":
+      return `Have ${accountName(operation.payer)} pay ${credits(operation.amount)} to ${accountName(operation.recipient)} for “${operation.name}”`;
     case "createSpace":
       return "Start a space";
     case "invite":
@@ -110,6 +165,14 @@ const REFUSALS: Partial<Record<Verdict, string>> = {
   "too many invitations": "That member has too many invitations waiting.",
   "not the author": "Only its author can erase a post.",
   "already erased": "That post was erased already.",
+  "no vote": "This device has no vote on that.",
+  "vote open": "No device can be added while a vote on the account is open.",
+  "unfit change": "That names a key which does not fit, or there would be too many devices, votes or payments.",
+  "over budget": "The account or its co-op has no room left for that. Ask your co-op.",
+  "no mandate": "No mandate allows that payment.",
+  "mandate exists": "There is a payment with that name already.",
+  "not due": "It is not due in this month.",
+  "payer locked": "The payer's account is frozen or locked.",
 };
 
 export const refusal = (verdict: Verdict) => REFUSALS[verdict] ?? sentence(`the rules say: ${verdict}`);
@@ -120,7 +183,7 @@ const SETBACKS: Partial<Record<Reason, string>> = {
   forged: "gave an answer that failed its check",
   "wrong-network": "belongs to a different network",
   "wrong-key": "does not know this key as the account's",
-  frozen: "says that this account is frozen",
+  frozen: "says that this account is frozen or locked",
   "too-many": "asks us to slow down",
   overloaded: "is busy, or cannot reach enough of the others",
   "not-ready": "is starting or catching up",

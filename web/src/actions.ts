@@ -1,8 +1,10 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
+import { Motion } from "./access.ts";
 import { Seat } from "./blocks.ts";
-import { BlsSignature, Hash, hash, included, Key, Path, Signature, type SigningKey } from "./crypto.ts";
+import { BlsSignature, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget } from "./quotas.ts";
+import { Name, RunId } from "./run-id.ts";
 import {
   bytes,
   choice,
@@ -25,8 +27,6 @@ export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
 export const MAX_REFERENCE_BYTES = 64;
 export const BATCH_ROWS = 256;
-const MAX_RUN_ROWS = 2n ** 22n;
-const MAX_RUN_NAME_BYTES = 100;
 const VERSION = 1;
 
 export const ROLES = ["invited", "member", "moderator", "admin"] as const;
@@ -74,18 +74,8 @@ const publicAddress = where(
   (address) => address.length <= 100 && /^(https?:\/\/([a-z0-9.-]+|\[[0-9a-f:]+\])(:[0-9]{1,5})?)?$/.test(address),
   "a public address is like https://ledger.example.coop:8700, in lower case and with no path",
 );
+const plainMotion = where(Motion, ({ kind }) => kind !== "keepOnly", "a vote for a key must prove possession of it");
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
-
-export const RunId = record({
-  name: where(
-    text,
-    (name) => name !== "" && new TextEncoder().encode(name).length <= MAX_RUN_NAME_BYTES,
-    `a run's name must take 1 to ${MAX_RUN_NAME_BYTES} bytes`,
-  ),
-  rows: where(varint, (rows) => rows >= 1n && rows <= MAX_RUN_ROWS, `a run must have 1 to ${MAX_RUN_ROWS} rows`),
-  root: Hash,
-});
-export type RunId = Decoded<typeof RunId>;
 
 export const Rows = list(record({ recipient: varint, amount }));
 export type Row = Decoded<typeof Rows>[number];
@@ -110,6 +100,10 @@ const AnyOperation = union({
   payBatch: [17, { run: RunId, index: varint, path: Path, rows: Rows }],
   setPublicAddress: [18, { address: publicAddress }],
   attest: [40, { held: Reach }],
+  addKey: [30, { newKey: NewKey }],
+  vote: [31, { account: varint, motion: plainMotion }],
+  recover: [32, { account: varint, newKey: NewKey }],
+  collect: [33, { payer: varint, name: Name, recipient: varint, amount }],
 });
 export type Operation = Decoded<typeof AnyOperation>;
 export type PayBatch = Operation & { kind: "payBatch" };
@@ -129,7 +123,7 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
   const paying = operation.kind === "enact" ? operation.change : operation;
-  if (paying.kind !== "transfer" && paying.kind !== "issue") return undefined;
+  if (paying.kind !== "transfer" && paying.kind !== "issue" && paying.kind !== "collect") return undefined;
   return { recipient: paying.recipient, amount: paying.amount, isIssued: paying.kind === "issue" };
 }
 
@@ -149,7 +143,7 @@ export type Action = Decoded<typeof Action>;
 
 export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation">;
 
-export async function signAction(network: Uint8Array, key: SigningKey, intention: Intention): Promise<Action> {
+export async function signAction(network: Uint8Array, key: Signer, intention: Intention): Promise<Action> {
   const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention };
   const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(unsigned)));
   return { ...unsigned, signature };
@@ -157,7 +151,7 @@ export async function signAction(network: Uint8Array, key: SigningKey, intention
 
 export const actionId = (action: Action) => hash(Action.encode(action));
 
-export const VERDICTS = [
+const FIRST_VERDICTS = [
   "done",
   "no such account",
   "no such space",
@@ -196,7 +190,21 @@ export const VERDICTS = [
   "beyond the history",
   "coop has an archive",
 ] as const;
-export type Verdict = (typeof VERDICTS)[number];
+const ACCESS_VERDICTS = [
+  "no vote",
+  "vote open",
+  "unfit change",
+  "over budget",
+  "no mandate",
+  "mandate exists",
+  "not due",
+  "payer locked",
+] as const;
+export type Verdict = (typeof FIRST_VERDICTS | typeof ACCESS_VERDICTS)[number];
+
+/** Each family of verdicts has a range of codes to itself. */
+export const VERDICTS: Verdict[] = [...FIRST_VERDICTS];
+for (const [index, verdict] of ACCESS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
 
 export const Outcome = record({ verdict: choice(VERDICTS), created: plusOne });
 export type Outcome = Decoded<typeof Outcome>;

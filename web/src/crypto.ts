@@ -60,7 +60,13 @@ export function merkleTree(leaves: readonly Uint8Array[]): { root: Uint8Array; p
 
 const PKCS8_SEED_PREFIX = fromHex("302e020100300506032b657004220420");
 
-export class SigningKey {
+/** Whatever can sign with one Ed25519 key, be its secret at hand or not. */
+export interface Signer {
+  readonly publicKey: Uint8Array;
+  sign(message: Uint8Array): Promise<Uint8Array>;
+}
+
+export class SigningKey implements Signer {
   readonly publicKey: Uint8Array;
   readonly #seed: Uint8Array;
   readonly #native: Promise<CryptoKey | undefined> | undefined;

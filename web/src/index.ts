@@ -1,4 +1,18 @@
 export {
+  type Access,
+  accessOf,
+  type Board,
+  empowers,
+  hasKey,
+  isLocked,
+  isSameMotion,
+  type Mandate,
+  type Motion,
+  monthOf,
+  NO_BOARD,
+  nameOf,
+} from "./access.ts";
+export {
   Action,
   actionId,
   creditOf,
@@ -12,7 +26,7 @@ export {
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
-export { favourQuickStart, SigningKey } from "./crypto.ts";
+export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
 export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";

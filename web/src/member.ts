@@ -1,11 +1,11 @@
+import { accessOf, hasKey } from "./access.ts";
 import { type Action, type Operation, signAction } from "./actions.ts";
 import type { Client } from "./client.ts";
-import type { SigningKey } from "./crypto.ts";
+import type { Signer } from "./crypto.ts";
 import type { Trying } from "./failover.ts";
 import { queries } from "./queries.ts";
 import type { Entry } from "./receipts.ts";
 import { nextFreeNumber } from "./state.ts";
-import { equal } from "./wire.ts";
 
 /** How long an action may take to be applied, and so how long its fate can stay in doubt. */
 export const ACTION_LIFE_MILLIS = 5 * 60_000;
@@ -17,7 +17,7 @@ export class Member {
   constructor(
     readonly client: Client,
     readonly account: bigint,
-    readonly key: SigningKey,
+    readonly key: Signer,
   ) {}
 
   /** Keeps clear of the number of an action that was signed in an earlier run, and may still be on its way. */
@@ -33,8 +33,11 @@ export class Member {
   /** Gives the first of so many free numbers, which this object will not give again. */
   async takeNumbers(count: number, trying: Trying = {}): Promise<bigint> {
     // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
-    const account = (await this.client.readNewest([queries.account(this.account)], trying))[0]?.value;
-    if (!account || !equal(account.key, this.key.publicKey)) throw new Error("this key does not belong to the account");
+    const [reading] = await this.client.readNewest([queries.account(this.account)], trying);
+    const account = reading?.value;
+    if (!account || !hasKey(accessOf(account, reading.time), this.key.publicKey)) {
+      throw new Error("this key does not belong to the account");
+    }
     const first = max(this.#nextNumber, nextFreeNumber(account.used));
     this.#nextNumber = first + BigInt(count);
     return first;

@@ -1,5 +1,5 @@
 /** A key that is about to speak for an account, with the proof that somebody holds it (PROTOCOL.md, sections 3 and 9). */
-import { hash, Key, Signature, type SigningKey } from "./crypto.ts";
+import { hash, Key, Signature, type Signer } from "./crypto.ts";
 import { concat, type Decoded, decode, flag, fromHex, record, text, toHex, varint } from "./wire.ts";
 
 const CHECK_DIGITS = 8;
@@ -8,7 +8,7 @@ export const NewKey = record({ key: Key, possession: Signature });
 export type NewKey = Decoded<typeof NewKey>;
 
 /** For taking over that account; or, without one, for being enrolled. */
-export async function provePossession(key: SigningKey, account?: bigint): Promise<NewKey> {
+export async function provePossession(key: Signer, account?: bigint): Promise<NewKey> {
   const purpose = concat(flag.encode(account !== undefined), varint.encode(account ?? 0n));
   return { key: key.publicKey, possession: await key.sign(concat(text.encode("commons/new-key/1"), purpose)) };
 }

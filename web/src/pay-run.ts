@@ -1,10 +1,11 @@
 /** Many payments to a signature (PROTOCOL.md, "Pay runs"). */
-import { BATCH_ROWS, type PayBatch, type Row, Rows, RunId, type Verdict } from "./actions.ts";
+import { BATCH_ROWS, type PayBatch, type Row, Rows, type Verdict } from "./actions.ts";
 import { merkleTree } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { queries } from "./queries.ts";
 import type { Entry, Payment } from "./receipts.ts";
+import { RunId } from "./run-id.ts";
 import { ActionClosed } from "./setback.ts";
 import { equal, hasBit } from "./wire.ts";
 

@@ -53,6 +53,7 @@ export function movementsOf(
   if ("ruling" in entry || entry.receipt.inclusion.outcome.verdict !== "done") return [];
   const { signer: payer, operation } = entry.action;
   if (operation.kind === "payBatch") return operation.rows.map((row) => ({ payer, ...row, run: operation.run.name }));
+  if (operation.kind === "collect") return [{ ...operation, run: operation.name }];
   const credit = creditOf(operation);
   return credit
     ? [{ payer: credit.isIssued ? undefined : payer, recipient: credit.recipient, amount: credit.amount }]

@@ -1,8 +1,10 @@
 /** The records that a read can prove (PROTOCOL.md, section 6). */
-import { Change, Reach, ROLES, type Role, RunId } from "./actions.ts";
+import { Extension } from "./access.ts";
+import { Change, Reach, ROLES, type Role } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
 import { Usage } from "./quotas.ts";
+import { RunId } from "./run-id.ts";
 import {
   bytes,
   type Codec,
@@ -15,6 +17,7 @@ import {
   record,
   text,
   varint,
+  where,
 } from "./wire.ts";
 
 const stepPairs = list(record({ gap: varint, length: varint }));
@@ -89,17 +92,35 @@ const Membership: Codec<{ readonly space: bigint; readonly role: Role; readonly 
   },
 };
 
-export const Account = record({
+const AccountFields = record({
   key: Key,
   coop: varint,
-  steward: flag,
-  frozen: flag,
+  flags: where(varint, (flags) => flags < 8n, "an account has an unknown flag"),
   balance: varint,
   used: Used,
   roles: list(Membership),
   usage: Usage,
 });
-export type Account = Decoded<typeof Account>;
+const [STEWARD, FROZEN, EXTENDED] = [1n, 2n, 4n];
+
+/** `key` is only its first. `accessOf` says who may act for it. */
+export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
+  readonly steward: boolean;
+  readonly frozen: boolean;
+  readonly extension?: Extension;
+}
+
+export const Account: Codec<Account> = {
+  read(reader) {
+    const { flags, ...fields } = AccountFields.read(reader);
+    const account = { ...fields, steward: (flags & STEWARD) > 0n, frozen: (flags & FROZEN) > 0n };
+    return flags & EXTENDED ? { ...account, extension: Extension.read(reader) } : account;
+  },
+  encode({ steward, frozen, extension, ...fields }) {
+    const flags = (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n);
+    return concat(AccountFields.encode({ ...fields, flags }), ...(extension ? [Extension.encode(extension)] : []));
+  },
+};
 
 /** A pay run that has begun. `unpaid` has a bit for each batch. */
 export const RunRecord = record({ payer: varint, id: RunId, unpaid: bytes, left: varint, right: varint });

@@ -86,6 +86,18 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
       { space: 1n, role: "invited", host: 2n },
     ],
     usage,
+    extension: {
+      otherKeys: [labelledHash("another device")],
+      board: {
+        areOfficers: false,
+        trustees: [3n, 4n].map((guardian) => ({ account: guardian, key: labelledHash(`guardian ${guardian}`) })),
+        quorum: 2n,
+        delaySeconds: 60n,
+      },
+      votes: [{ voter: 0n, motion: { kind: "revoke", key: labelledHash("another device") } }],
+      pending: { vote: 0n, due: TIME + 60_000n },
+      mandates: [{ kind: "monthly", key: KEY.publicKey, name: "Rent", recipient: 2n, amount: 450n, nextMonth: 684n }],
+    },
   } as const;
   const post = { space: 0n, author: 0n, time: TIME };
   const operators = roster.seats.map(({ id }) => ({

@@ -51,7 +51,7 @@ function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
 each("varints", async ({ given }) => decode(varint, fromHex(given)));
 each("accountNames", async ({ given }) => parseAccountName(given));
 each("keyCodes", async ({ given }) => toHex(parseKeyCode(given).key));
-test("verdicts", () => assert.deepEqual(VERDICTS, vectors.verdicts));
+test("verdicts", () => assert.deepEqual({ ...VERDICTS }, vectors.verdicts));
 
 each("actions", async ({ given }) => {
   const action = decode(Action, fromHex(given));

@@ -46,6 +46,14 @@ async function actions() {
     { kind: "setPublicAddress", address: "https://ledger.example.coop:8700" },
     { kind: "dismissSteward", account: 9n },
     { kind: "setFrozen", account: 9n, frozen: true },
+    { kind: "addKey", newKey: await provePossession(KEY, 7n) },
+    {
+      kind: "vote",
+      account: 9n,
+      motion: { kind: "grant", mandate: { kind: "forRun", key: KEY.publicKey, run: WAGES.id, credits: 500n } },
+    },
+    { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
+    { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const join = toHex(Action.encode(await coops.sign({ kind: "join", space: 2n })));
@@ -66,6 +74,8 @@ async function actions() {
       "a batch with a changed amount",
       toHex(Action.encode(await coops.sign(WAGES.batch(2)))).replace("83048608", "83048708"),
     ),
+    vector("a vote for a key without its proof", withOperation(`1f0902${"11".repeat(32)}`)),
+    vector("a lone guardian", withOperation(`1f0904000108${"11".repeat(32)}013c`)),
     vector("an empty post", withOperation("090200")),
   ];
 }
@@ -216,7 +226,7 @@ const vectors = {
   genesis: toHex(Genesis.encode(coops.genesis)),
   epochChange: toHex(EpochChange.encode(change)),
   seed: toHex(SEED),
-  verdicts: VERDICTS,
+  verdicts: { ...VERDICTS },
   varints: [
     vector("zero", "00", "0"),
     vector("two bytes", "ac02", "300"),

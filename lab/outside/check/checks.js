@@ -89,11 +89,11 @@ export const checks = {
 
   *'P3 only what its owner signed'(history) {
     const network = history.all('network')[0].id;
-    for (const { placed, key } of replay(history, new Model())) {
+    for (const { placed, keys } of replay(history, new Model())) {
       const { id, position, action, encoded, block } = placed;
       const sent = history.sent.get(id);
       if (sent ? sent.flaw : !isSignedBy(action.key, network, encoded)) yield { position, flaw: sent?.flaw ?? 'a bad signature' };
-      if (key && key !== action.key) yield { position, flaw: "not the account's key" };
+      if (keys && !keys.includes(action.key)) yield { position, flaw: "not the account's key" };
       if (action.expiry > 0 && block.time > action.expiry) yield { position, flaw: 'expired' };
     }
   },
@@ -216,12 +216,12 @@ function enactedChanges(history) {
   });
 }
 
-/** Applies the final order to the model. Yields each action once it is applied, with the key that its account had before. */
+/** Applies the final order to the model. Yields each action once it is applied, with the keys that its account had before. */
 function* replay(history, model) {
   for (const placed of history.isWhole ? history.order : []) {
-    const { key, used } = model.account(placed.action.signer);
-    used.add(placed.action.number);
-    yield { placed, key, wrongOutcome: model.apply(placed.action, placed, placed.block) };
+    const keys = model.accessOf(placed.action.signer, placed.block.time)?.keys;
+    model.account(placed.action.signer).used.add(placed.action.number);
+    yield { placed, keys, wrongOutcome: model.apply(placed.action, placed, placed.block) };
   }
 }
 

@@ -3,6 +3,7 @@ import { isDeepStrictEqual } from 'node:util';
 import { sha256 } from '../protocol/encoding.js';
 import { BATCH_ROWS } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
+import { Access, monthOf } from './access.js';
 
 const [INVITED, MEMBER, MODERATOR, ADMIN] = [0, 1, 2, 3];
 
@@ -11,11 +12,12 @@ const VERDICTS = [
   'not in space', 'not an admin', 'not a moderator', 'last admin', 'too many spaces', 'too many invitations', 'not the author', 'already erased',
 ];
 Object.assign(VERDICTS, { 32: 'run differs', 33: 'already paid' });
+Object.assign(VERDICTS, { 50: 'no vote', 51: 'vote open', 54: 'no mandate', 55: 'mandate exists', 56: 'not due', 57: 'payer locked' });
 
 const DONE = 0;
 
 /** For these the model knows every reason, so no other verdict is excused. */
-const PAYMENTS = ['transfer', 'payBatch'];
+const PAYMENTS = ['transfer', 'payBatch', 'collect'];
 
 export class Model {
   accounts = [];
@@ -31,15 +33,30 @@ export class Model {
   }
 
   /** Applies an action that the network says had this outcome. Returns what is wrong with that outcome, if anything. */
-  apply({ signer, operation }, { verdict, created }, block) {
-    const { objections, effect } = this[operation.kind]({ ...operation, signer, created: created - 1, block }, this.account(signer));
-    if (this.account(signer).isFrozen) return `${operation.kind} took a position, though its signer is frozen`;
+  apply({ signer, key: signedBy, operation }, { verdict, created }, block) {
+    this.account(signer).access = this.accessOf(signer, block.time);
+    const hindrance = this.#hindrance(signer, signedBy, operation, block.time);
+    const { objections, effect } = this[operation.kind]({ ...operation, signer, signedBy, created: created - 1, block }, this.account(signer));
+    if (hindrance) return `${operation.kind} took a position, though its signer is ${hindrance}`;
     if (verdict === DONE) effect();
     // Which of several reasons is given is not specified, nor are the finer points of governance.
     const reasons = Object.keys(objections).filter((reason) => objections[reason]);
     if (verdict === DONE) return reasons.length > 0 && `${operation.kind} was done in spite of: ${reasons}`;
     const isJudged = verdict in VERDICTS || PAYMENTS.includes(operation.kind);
     return isJudged && !reasons.includes(VERDICTS[verdict]) && `${operation.kind} was refused, wrongly, for: ${VERDICTS[verdict] ?? verdict}`;
+  }
+
+  /** Undefined for an operator. */
+  accessOf(account, time) {
+    return this.account(account).access?.at(time);
+  }
+
+  #hindrance(signer, key, { kind, account, motion }, time) {
+    const access = this.accessOf(signer, time);
+    const isOnItself = account === signer && (kind === 'recover' || (kind === 'vote' && !['grant', 'cancel'].includes(motion.kind)));
+    const isFirstObjection = isOnItself && motion?.kind === 'halt' && access && !access.votes.some((vote) => vote.isOwn && vote.key === key);
+    if (this.account(signer).isFrozen && !isFirstObjection) return 'frozen';
+    return access?.keys.includes(key) && !access.empowers(key) && !isOnItself && 'locked';
   }
 
   /** The fields that a read must show, or null if there is no such record. */
@@ -56,13 +73,13 @@ export class Model {
       const { roles, ...space } = this.spaces[number];
       return { ...space, members: count(roles, (role) => role >= MEMBER), admins: count(roles, (role) => role === ADMIN) };
     }
-    const { key, balance, used, roles, isFrozen: frozen = false } = this.account(number);
-    return { ...(key && { key }), frozen, balance, used, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
+    const { access, balance, used, roles, isFrozen: frozen = false } = this.account(number);
+    return { ...access?.shown(), frozen, balance, used, roles: [...roles].map(([space, role]) => 4 * space + role).sort((a, b) => a - b) };
   }
 
   transfer({ recipient, amount }, payer) {
     return {
-      objections: { 'insufficient funds': payer.balance < amount },
+      objections: { 'insufficient funds': payer.balance < amount, 'no mandate': payer.access?.board.areOfficers },
       effect: () => {
         payer.balance -= amount;
         this.account(recipient).balance += amount;
@@ -70,17 +87,22 @@ export class Model {
     };
   }
 
-  payBatch({ signer, name, rowCount, root, index, rows }, payer) {
+  payBatch({ signer, signedBy, name, rowCount, root, index, rows }, payer) {
     const run = this.#runs.get(`${signer} ${name}`) ?? { rowCount, root, paid: new Set() };
+    const credits = rows.reduce((sum, { amount }) => sum + amount, 0);
+    const isTreasury = payer.access?.board.areOfficers;
+    const mandate = payer.access?.mandate(name);
     return {
       objections: {
         'run differs': run.root !== root || run.rowCount !== rowCount,
         'already paid': run.paid.has(index),
-        'insufficient funds': payer.balance < rows.reduce((sum, { amount }) => sum + amount, 0),
+        'insufficient funds': payer.balance < credits,
+        'no mandate': isTreasury && !(mandate?.key === signedBy && mandate.root === root && mandate.rowCount === rowCount && mandate.credits >= credits),
       },
       effect: () => {
         this.#runs.set(`${signer} ${name}`, run);
         run.paid.add(index);
+        if (isTreasury && mandate && (mandate.credits -= credits) === 0) payer.access.carry({ kind: 'cancel', name });
         for (const row of rows) this.transfer(row, payer).effect();
       },
     };
@@ -88,13 +110,13 @@ export class Model {
 
   enrol({ key, created }, signer) {
     return {
-      objections: { 'not a steward': !signer.isSteward, 'the account exists': this.accounts[created]?.key },
-      effect: () => (this.account(created).key = key),
+      objections: { 'not a steward': !signer.isSteward, 'the account exists': this.accounts[created]?.access },
+      effect: () => (this.account(created).access = new Access(key)),
     };
   }
 
   appointSteward({ key, created }) {
-    return { objections: {}, effect: () => Object.assign(this.account(created), { key, isSteward: true }) };
+    return { objections: {}, effect: () => Object.assign(this.account(created), { access: new Access(key), isSteward: true }) };
   }
 
   dismissSteward({ account }) {
@@ -105,8 +127,49 @@ export class Model {
     return { objections: {}, effect: () => (this.account(account).isFrozen = frozen) };
   }
 
-  rotateKey({ key }, signer) {
-    return { objections: {}, effect: () => (signer.key = key) };
+  rotateKey({ key, signedBy }, { access }) {
+    return changeOfKeys(access, access?.keys.map((held) => (held === signedBy ? key : held)));
+  }
+
+  addKey({ key }, { access }) {
+    return changeOfKeys(access, access?.keys.concat(key));
+  }
+
+  vote({ signer, signedBy: key, account, motion, block }) {
+    const access = this.accessOf(account, block.time);
+    const voter = { isOwn: signer === account, signer, key };
+    const isOfMandate = ['grant', 'cancel'].includes(motion.kind);
+    return {
+      objections: {
+        'no vote': !access?.hasVote(voter) || (isOfMandate && !voter.isOwn && !access.board.areOfficers),
+        'mandate exists': motion.kind === 'grant' && access?.mandate(motion.mandate.name),
+        'no mandate': motion.kind === 'cancel' && !access?.mandate(motion.name),
+      },
+      effect: () => (this.account(account).access = access)?.cast(voter, motion, block.time),
+    };
+  }
+
+  recover({ key, ...rest }) {
+    return this.vote({ ...rest, motion: { kind: 'keepOnly', key } });
+  }
+
+  collect({ signer, payer, name, recipient, amount, block }) {
+    const access = this.accessOf(payer, block.time);
+    const mandate = access?.mandate(name);
+    const payment = this.transfer({ recipient, amount }, this.account(payer));
+    return {
+      objections: {
+        ...payment.objections,
+        'no mandate': mandate?.recipient !== recipient || mandate.amount !== amount || ![payer, recipient].includes(signer),
+        'payer locked': this.account(payer).isFrozen || !access?.empowers(mandate?.key),
+        'not due': mandate?.nextMonth > monthOf(block.time),
+      },
+      effect: () => {
+        payment.effect();
+        this.account(payer).access = access;
+        if (mandate) mandate.nextMonth = monthOf(block.time) + 1;
+      },
+    };
   }
 
   createSpace({ signer, name, open, created }) {
@@ -216,3 +279,8 @@ export class Model {
 }
 
 const count = (roles, test) => [...roles.values()].filter(test).length;
+
+const changeOfKeys = (access, keys) => ({
+  objections: { 'no vote': access?.board.areOfficers, 'vote open': access?.votes.length > 0 },
+  effect: () => access?.setKeys(keys),
+});

@@ -32,14 +32,34 @@ export const operations = {
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
   enact: (proposal, change) => join(octet(14), varint(proposal), change),
   setFrozen: (account, isFrozen) => join(octet(16), varint(account), octet(isFrozen ? 1 : 0)),
+  addKey: (keys, account) => join(octet(30), newKey(keys, account)),
+  vote: (account, motion) => join(octet(31), varint(account), motion),
+  recover: (account, keys) => join(octet(32), varint(account), newKey(keys, account)),
+  collect: (payer, name, recipient, amount) => join(octet(33), varint(payer), text(name), varint(recipient), varint(amount)),
 };
 
-/** The operations that pay a run of at most two batches, so that each one's path is just the other. */
-export function batchesOf(name, rows) {
+/** A board without a delay is one of officers. */
+export const motions = {
+  withdraw: () => octet(0),
+  halt: () => octet(1),
+  revoke: (key) => join(octet(3), key),
+  appoint: (members, quorum, delaySeconds) =>
+    join(octet(4), octet(delaySeconds ? 0 : 1), varint(members.length), ...members.flatMap(({ account, keys }) => [varint(account), keys.key]), varint(quorum), varint(delaySeconds)),
+  grantRun: (key, name, rows, credits) => join(octet(5), octet(1), key, runOf(name, rows).run, varint(credits)),
+  grantMonthly: (key, name, recipient, amount, month) => join(octet(5), octet(2), key, text(name), varint(recipient), varint(amount), varint(month)),
+  cancel: (name) => join(octet(6), text(name)),
+};
+
+function runOf(name, rows) {
   const parts = [rows.slice(0, BATCH_ROWS), rows.slice(BATCH_ROWS)].filter((part) => part.length > 0);
   const batches = parts.map((part) => join(varint(part.length), ...part.flatMap(([recipient, amount]) => [varint(recipient), varint(amount)])));
   const leaves = batches.map((batch) => leaf(batch));
-  const run = join(text(name), varint(rows.length), fromHex(rootOf(leaves)));
+  return { batches, leaves, run: join(text(name), varint(rows.length), fromHex(rootOf(leaves))) };
+}
+
+/** The operations that pay a run of at most two batches, so that each one's path is just the other. */
+export function batchesOf(name, rows) {
+  const { batches, leaves, run } = runOf(name, rows);
   return batches.map((batch, index) =>
     join(octet(17), run, varint(index), varint(leaves.length - 1), fromHex(leaves.toSpliced(index, 1).join('')), batch));
 }

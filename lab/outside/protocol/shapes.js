@@ -38,6 +38,25 @@ const change = (r) =>
     22: () => ({ kind: 'releaseHistory' }),
   });
 
+const board = (r) => ({ areOfficers: r.flag(), trustees: r.list(() => ({ account: r.varint(), key: r.hex() })), quorum: r.varint(), delaySeconds: r.varint() });
+
+const mandate = (r) =>
+  oneOf(r, {
+    1: () => ({ kind: 'forRun', key: r.hex(), name: r.text(), rowCount: r.varint(), root: r.hex(), credits: r.varint() }),
+    2: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint() }),
+  });
+
+const motion = (r) =>
+  oneOf(r, {
+    0: () => ({ kind: 'withdraw' }),
+    1: () => ({ kind: 'halt' }),
+    2: () => ({ kind: 'keepOnly', key: r.hex() }),
+    3: () => ({ kind: 'revoke', key: r.hex() }),
+    4: () => ({ kind: 'appoint', board: board(r) }),
+    5: () => ({ kind: 'grant', mandate: mandate(r) }),
+    6: () => ({ kind: 'cancel', name: r.text() }),
+  });
+
 const operation = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
@@ -61,6 +80,10 @@ const operation = (r) =>
       kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
       rows: r.list(() => ({ recipient: r.varint(), amount: r.varint() })),
     }),
+    30: () => ({ kind: 'addKey', key: r.hex(), possession: r.hex(64) }),
+    31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),
+    32: () => ({ kind: 'recover', account: r.varint(), key: r.hex(), possession: r.hex(64) }),
+    33: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint() }),
   });
 
 export const action = (r) => ({
@@ -119,10 +142,21 @@ function role(r) {
   return entry;
 }
 
+const access = (r) => ({
+  otherKeys: r.list(hash), board: board(r), votes: r.list(() => ({ voter: r.varint(), motion: motion(r) })),
+  pending: r.optional(() => ({ vote: r.varint(), due: r.varint() })), mandates: r.list(mandate),
+});
+
+function account(r) {
+  const [key, coop, flags] = [r.hex(), r.varint(), r.octet()];
+  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r) };
+  return { ...fields, access: flags & 4 ? access(r) : null };
+}
+
 export const setBits = (octets) => [...Array(8 * octets.length).keys()].filter((index) => (octets[index >> 3] >> index % 8) & 1);
 
 export const records = {
-  accounts: (r) => ({ key: r.hex(), coop: r.varint(), steward: r.flag(), frozen: r.flag(), balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r) }),
+  accounts: account,
   numberPages: (r) => edgesFrom(r, 0),
   runs: (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), left: r.varint(), right: r.varint() }),
   spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),

@@ -7,6 +7,7 @@ import { Council } from './council.js';
 import { Courier, within } from './courier.js';
 import { Crowd } from './crowd.js';
 import { now } from './log.js';
+import { Household } from './household.js';
 import { Outcasts } from './outcasts.js';
 import { Treasury } from './treasury.js';
 
@@ -20,12 +21,13 @@ const READS_PER_ACTION = 0.3;
 /** Fetching the whole order again is the recorder's own work, and grows with the run. This is a few minutes' worth. */
 const BLOCKS_PER_DEADLINE = 5_000;
 const WITNESSES_PER_BLOCK = 10;
-const PAUSE_MILLIS = { payRun: 2_000, freeze: 20_000, flood: 60_000 };
+const PAUSE_MILLIS = { quarrel: 500, payRun: 2_000, freeze: 20_000, flood: 60_000 };
 
 export class Recorder {
   #isLoading = false;
   #random;
   #treasury;
+  #householdDice;
   #sidelines;
 
   constructor({ genesis, addresses, operatorKeys }, log, seed) {
@@ -35,6 +37,7 @@ export class Recorder {
     this.courier = new Courier(this.client, this.#random);
     this.council = new Council(this.courier, operatorKeys);
     this.crowd = new Crowd(this.courier, this.#random);
+    this.#householdDice = new Random(seed, 'household');
     this.#treasury = new Treasury(this.courier, new Random(seed, 'treasury'));
   }
 
@@ -48,7 +51,8 @@ export class Recorder {
     this.#followBlocks();
     this.#compareNodes();
     const outcasts = new Outcasts(this.courier, this.crowd, this.council);
-    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood')]);
+    const household = new Household(this.courier, this.crowd, this.#householdDice, this.#treasury.bank);
+    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood'), this.#repeat(household, 'quarrel')]);
   }
 
   /** Waits for what must happen in time. If it does not, the record says so and the run is over. */

@@ -138,7 +138,10 @@ public final class LedgerClient implements AutoCloseable {
     public CompletableFuture<Member> member(long account, SigningKey key) {
         return readNewest(new Query.OfAccount(account)).thenApply(reading -> {
             Account found = reading.value()
-                    .filter(candidate -> candidate.key().equals(key.publicKey()))
+                    .filter(candidate -> candidate
+                            .accessAt(reading.block().timeMillis())
+                            .keys()
+                            .contains(key.publicKey()))
                     .orElseThrow(() -> new LedgerException(
                             Code.WRONG_KEY,
                             "as of position %d, at %s, account %s %s"

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -31,7 +33,6 @@ import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -84,11 +85,11 @@ class SharedVectorsTest {
 
     @Test
     void verdicts() {
-        assertThat(Arrays.stream(Verdict.values()).map(SharedVectorsTest::words))
-                .isEqualTo(VECTORS.get("verdicts")
-                        .valueStream()
-                        .map(JsonNode::asString)
-                        .toList());
+        JsonNode byCode = VECTORS.get("verdicts");
+        assertThat(byCode.size()).isEqualTo(Verdict.values().length);
+        for (Verdict verdict : Verdict.values()) {
+            assertThat(byCode.get(String.valueOf(verdict.code())).asString()).isEqualTo(words(verdict));
+        }
     }
 
     @TestFactory
@@ -129,13 +130,12 @@ class SharedVectorsTest {
     private static Operation operationCalled(String name) {
         return switch (name) {
             case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE, "Rent, flat 12 ✓");
-            case "payBatch" ->
-                new PaymentRun(
-                                "Lo\u0308hne",
-                                IntStream.rangeClosed(1, 515)
-                                        .mapToObj(row -> new Operation.Transfer(row, 2L * row))
-                                        .toList())
-                        .batch(2);
+            case "payBatch" -> wages().batch(2);
+            case "addKey" -> new Operation.AddKey(NewKey.forRotation(KEY, 7));
+            case "vote" ->
+                new Operation.Vote(9, new Motion.Grant(new Mandate.ForRun(KEY.publicKey(), wages().id(), 500)));
+            case "recover" -> new Operation.Recover(9, NewKey.forRotation(KEY, 9));
+            case "collect" -> new Operation.Collect(9, "Rent", 7, 450);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "rotateKey" -> new Operation.RotateKey(NewKey.forRotation(KEY, 7));
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
@@ -154,6 +154,14 @@ class SharedVectorsTest {
             case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");
         };
+    }
+
+    private static PaymentRun wages() {
+        return new PaymentRun(
+                "Lo\u0308hne",
+                IntStream.rangeClosed(1, 515)
+                        .mapToObj(row -> new Operation.Transfer(row, 2L * row))
+                        .toList());
     }
 
     private static String summary(Object value) {

@@ -1,7 +1,9 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
@@ -70,6 +72,18 @@ public final class Words {
             case Operation.Enrol enrol -> "enrols the key " + enrol.newKey().key();
             case Operation.RotateKey rotate ->
                 "changes its key to " + rotate.newKey().key();
+            case Operation.AddKey add -> "adds the key " + add.newKey().key();
+            case Operation.Vote vote ->
+                "votes, on " + AccountName.of(vote.account()) + ", to " + AccessWords.of(vote.motion());
+            case Operation.Recover(long account, NewKey newKey) ->
+                "votes, on " + AccountName.of(account) + ", to " + AccessWords.of(new Motion.KeepOnly(newKey.key()));
+            case Operation.Collect collect ->
+                "has %s pay %s to %s, under the mandate \"%s\""
+                        .formatted(
+                                AccountName.of(collect.payer()),
+                                credits(collect.amount()),
+                                AccountName.of(collect.recipient()),
+                                harmless(collect.name()));
             case Operation.CreateSpace create ->
                 "creates the " + (create.open() ? "open" : "closed") + " space \"" + harmless(create.name()) + "\"";
             case Operation.Invite invite ->
@@ -199,13 +213,16 @@ public final class Words {
 
     /** As in "3 h ago", or "5 min ahead of this device's clock". */
     public static String age(Duration age) {
-        Duration size = age.abs();
-        String amount = size.toDays() >= 2
+        return span(age.abs())
+                + (age.isNegative() && age.abs().toSeconds() > 0 ? " ahead of this device's clock" : " ago");
+    }
+
+    static String span(Duration size) {
+        return size.toDays() >= 2
                 ? size.toDays() + " days"
                 : size.toHours() >= 2
                         ? size.toHours() + " h"
                         : size.toMinutes() >= 2 ? size.toMinutes() + " min" : size.toSeconds() + " s";
-        return amount + (age.isNegative() && size.toSeconds() > 0 ? " ahead of this device's clock" : " ago");
     }
 
     /** Others' text must not be able to move the cursor, or to pass for a line of ours. */

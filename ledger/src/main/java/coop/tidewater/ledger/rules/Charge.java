@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.OverQuota;
@@ -35,6 +36,7 @@ public final class Charge {
     private final Unarchived unarchived;
     private final long signersMemoryBytes;
     private final boolean addsPage;
+    private final boolean isFirstObjection;
 
     public Charge(
             Action action,
@@ -51,6 +53,7 @@ public final class Charge {
         this.coops = coop.usageAt(timeMillis);
         this.unarchived = coop.unarchived();
         this.signersMemoryBytes = Prices.signersMemoryBytes(action, signer, runs);
+        this.isFirstObjection = Standing.isFirstObjection(action, signer, timeMillis);
         this.addsPage = signer.used().needsPageFor(action.number(), pages)
                 && signer.used().pageCount() < maxPages(budget);
     }
@@ -149,6 +152,9 @@ public final class Charge {
      */
     private Optional<Quota> fallback(OverQuota over) {
         boolean isCrowdedOut = over.isCoops() && over.quota() != Quota.MEMORY;
+        if (isFirstObjection) {
+            return Optional.of(Quota.RESERVE);
+        }
         if (Prices.isEssential(action.operation())) {
             return isCrowdedOut && holdsOffice() ? Optional.of(Quota.PERSONAL) : reserve(1);
         }

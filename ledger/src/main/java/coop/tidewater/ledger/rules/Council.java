@@ -174,7 +174,8 @@ final class Council {
         boolean sameOperator = governance()
                 .operatorAccount(seat.id())
                 .flatMap(records.accounts()::get)
-                .filter(account -> account.key().equals(seat.operatorKey()))
+                .filter(account -> account.key().equals(seat.operatorKey())
+                        && account.extended().isEmpty())
                 .isPresent();
         if (!sameOperator) {
             forgetOperator(seat.id());

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -33,6 +34,7 @@ public final class LedgerRules {
     private final Meter meter;
     private final SpaceRules spaces;
     private final PayRuns payRuns;
+    private final AccessRules access;
     private final Sanctions sanctions;
     private final ArchiveRules archives;
     private final Council council;
@@ -45,6 +47,7 @@ public final class LedgerRules {
         this.meter = new Meter(records, timeMillis);
         this.spaces = new SpaceRules(records, meter, timeMillis);
         this.payRuns = new PayRuns(records, meter, timeMillis);
+        this.access = new AccessRules(records, meter, timeMillis);
         this.sanctions = new Sanctions(records);
         this.archives = new ArchiveRules(records, height, timeMillis);
         this.council = new Council(records, sanctions, archives, meter, timeMillis);
@@ -63,7 +66,7 @@ public final class LedgerRules {
         if (Standing.of(action, account, timeMillis) != Standing.OPEN) {
             return Optional.empty();
         }
-        var signer = new ActingAccount(action.signer(), account.orElseThrow().account());
+        var signer = new ActingAccount(action.signer(), account.orElseThrow().account(), action.key());
         Charge charge = meter.chargeFor(action, signer.account());
         Optional<Quota> allowance = charge.allowance();
         int coop = signer.account().coop();
@@ -71,6 +74,7 @@ public final class LedgerRules {
             return Optional.empty();
         }
         meter.useNumber(signer, action.number(), charge.addsPage());
+        access.settle(signer);
         Outcome outcome = perform(signer, action.operation());
         meter.draw(action, allowance.get(), outcome);
         if (action.operation() instanceof Operation.Erase) {
@@ -94,11 +98,20 @@ public final class LedgerRules {
 
     private Outcome perform(ActingAccount signer, Operation operation) {
         return switch (operation) {
+            case Operation.Transfer _ when access.isTreasury(signer) -> Outcome.of(Verdict.NO_MANDATE);
             case Operation.Transfer(long recipient, long amount, String _) ->
-                Outcome.of(transfer(signer, recipient, amount));
-            case Operation.PayBatch batch -> Outcome.of(payRuns.pay(signer, batch));
+                Outcome.of(transfer(signer.number(), recipient, amount));
+            case Operation.PayBatch batch ->
+                Outcome.of(access.payBatch(signer, batch, () -> payRuns.pay(signer, batch)));
+            case Operation.Collect wanted ->
+                Outcome.of(access.collect(
+                        signer, wanted, () -> transfer(wanted.payer(), wanted.recipient(), wanted.amount())));
             case Operation.Enrol(NewKey newKey) -> enrol(signer, newKey.key());
-            case Operation.RotateKey(NewKey newKey) -> Outcome.of(rotateKey(signer, newKey.key()));
+            case Operation.RotateKey(NewKey newKey) -> Outcome.of(access.rotateKey(signer, newKey.key()));
+            case Operation.AddKey(NewKey newKey) -> Outcome.of(access.addKey(signer, newKey.key()));
+            case Operation.Vote(long account, Motion motion) -> Outcome.of(access.vote(signer, account, motion));
+            case Operation.Recover(long account, NewKey newKey) ->
+                Outcome.of(access.vote(signer, account, new Motion.KeepOnly(newKey.key())));
             case Operation.CreateSpace(String name, boolean open) -> spaces.create(signer, name, open);
             case Operation.Invite(long space, long member) -> Outcome.of(spaces.invite(signer, space, member));
             case Operation.Join(long space) -> Outcome.of(spaces.join(signer, space));
@@ -124,14 +137,14 @@ public final class LedgerRules {
         };
     }
 
-    private Verdict transfer(ActingAccount payer, long recipient, long amount) {
+    private Verdict transfer(long payer, long recipient, long amount) {
         if (accounts.get(recipient).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        if (payer.account().balance() < amount) {
+        if (accounts.get(payer).orElseThrow().balance() < amount) {
             return Verdict.INSUFFICIENT_FUNDS;
         }
-        accounts.change(payer.number(), account -> account.withBalance(account.balance() - amount));
+        accounts.change(payer, account -> account.withBalance(account.balance() - amount));
         // The sum of all balances is the supply, which fits in a long.
         accounts.change(recipient, account -> account.withBalance(Math.addExact(account.balance(), amount)));
         return Verdict.DONE;
@@ -149,13 +162,5 @@ public final class LedgerRules {
 
     private Outcome appointSteward(int coop, PublicKey key) {
         return Outcome.creating(meter.open(Account.steward(key, coop, 0)));
-    }
-
-    private Verdict rotateKey(ActingAccount signer, PublicKey key) {
-        if (records.governance().seatOperatedBy(signer.number()).isPresent()) {
-            return Verdict.KEY_HELD_BY_ROSTER;
-        }
-        accounts.change(signer.number(), account -> account.withKey(key));
-        return Verdict.DONE;
     }
 }

@@ -85,6 +85,15 @@ final class Meter {
         return heaviest;
     }
 
+    /** For memory whose size only the rule itself can tell. A {@link Charge} has seen to all the rest. */
+    boolean hasRoom(Account account, long bytes) {
+        Coop coop = coopOf(account);
+        return account.usage().of(Quota.MEMORY) + bytes
+                        <= coop.budget().ofAccount(Quota.MEMORY).bytes()
+                && coop.usage().of(Quota.MEMORY) + bytes
+                        <= coop.budget().memory().bytes();
+    }
+
     /** Makes an account and its co-op answer for so much more memory, or less. */
     void hold(long account, long bytes) {
         Account holder = records.accounts().get(account).orElseThrow();

@@ -2,6 +2,10 @@ package coop.tidewater.ledger.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -9,6 +13,7 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.RunRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
@@ -29,8 +34,45 @@ public final class Prices {
     private static final long ENTRY_DISK_BYTES = 4;
 
     private static final long POST_DISK_BYTES = 112;
+    /** A record with more than one key no longer fits in its cell. */
+    private static final long ACCESS_BYTES = 200;
+
+    private static final long VOTE_BYTES = 34;
+    /** Each key and each trustee comes with room for a vote, so that locking and recovery never need more. */
+    private static final long KEY_BYTES = 32 + VOTE_BYTES;
+
+    private static final long TRUSTEE_BYTES = 4 + KEY_BYTES;
+    private static final long MANDATE_BYTES = 80;
 
     private Prices() {}
+
+    public static long of(Access access) {
+        if (access.isPlain()) {
+            return 0;
+        }
+        List<Access.Vote> votes = access.votes();
+        long furtherVotes =
+                votes.size() - votes.stream().map(Access.Vote::voter).distinct().count();
+        return ACCESS_BYTES
+                + KEY_BYTES * access.keys().size()
+                + TRUSTEE_BYTES * access.board().trustees().size()
+                + access.mandates().stream().mapToLong(Prices::of).sum()
+                + VOTE_BYTES * furtherVotes
+                + votes.stream().mapToLong(vote -> of(vote.motion())).sum();
+    }
+
+    /** A vote holds the memory that its motion will need, so carrying one never fails. */
+    private static long of(Motion motion) {
+        return switch (motion) {
+            case Motion.Appoint(Board board) -> TRUSTEE_BYTES * board.trustees().size();
+            case Motion.Grant(Mandate mandate) -> of(mandate);
+            default -> 0;
+        };
+    }
+
+    private static long of(Mandate mandate) {
+        return MANDATE_BYTES + mandate.name().getBytes(UTF_8).length;
+    }
 
     public static long of(Role role) {
         return role.isInSpace() ? ROLE_BYTES : INVITATION_BYTES;
@@ -63,6 +105,7 @@ public final class Prices {
         return switch (operation) {
             case Operation.Transfer _,
                     Operation.PayBatch _,
+                    Operation.Collect _,
                     Operation.Enrol _,
                     Operation.Invite _,
                     Operation.SetRole _ -> Quota.BUSINESS;
@@ -74,6 +117,8 @@ public final class Prices {
     static boolean isEssential(Operation operation) {
         return switch (operation) {
             case Operation.RotateKey _,
+                    Operation.Vote _,
+                    Operation.Recover _,
                     Operation.Propose _,
                     Operation.Approve _,
                     Operation.Enact _,

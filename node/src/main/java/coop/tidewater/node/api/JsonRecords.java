@@ -47,6 +47,7 @@ final class JsonRecords {
         account.roles().bySpace().forEach((space, role) -> roles.put(space.toString(), Json.slug(role)));
         return Json.object()
                 .put("key", account.key().toString())
+                .put("extended", account.extended().isPresent())
                 .put("coop", account.coop())
                 .put("steward", account.steward())
                 .put("frozen", account.frozen())

@@ -116,6 +116,8 @@ public final class Action implements Transaction {
             case Operation.Enrol(NewKey newKey) -> newKey.isForEnrolment();
             case Operation.AppointSteward(NewKey newKey) -> newKey.isForEnrolment();
             case Operation.RotateKey(NewKey newKey) -> newKey.isForRotationOf(signer);
+            case Operation.AddKey(NewKey newKey) -> newKey.isForRotationOf(signer);
+            case Operation.Recover(long account, NewKey newKey) -> newKey.isForRotationOf(account);
             default -> true;
         };
     }

@@ -3,6 +3,8 @@ package coop.tidewater.protocol.action;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Change;
@@ -58,6 +60,10 @@ public sealed interface Operation {
             case 17 -> PayBatch.decode(in);
             case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
             case 40 -> new Attest(Reach.decode(in));
+            case 30 -> new AddKey(NewKey.decode(in));
+            case 31 -> new Vote(in.varint(), Motion.decode(in));
+            case 32 -> new Recover(in.varint(), NewKey.decode(in));
+            case 33 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint());
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -96,10 +102,60 @@ public sealed interface Operation {
         }
     }
 
+    /** Replaces the key that signs. */
     record RotateKey(NewKey newKey) implements Operation {
         @Override
         public void encode(Encoder out) {
             newKey.encode(out.octet(3));
+        }
+    }
+
+    /** Lets another device act for the signer's account. */
+    record AddKey(NewKey newKey) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            newKey.encode(out.octet(30));
+        }
+    }
+
+    /** One of an account's keys, or one of its guardians or officers, backs a motion. */
+    record Vote(long account, Motion motion) implements Operation {
+        public Vote {
+            require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            motion.encode(out.octet(31).varint(account));
+        }
+    }
+
+    /** A vote to {@linkplain Motion.KeepOnly keep only} this key. */
+    record Recover(long account, NewKey newKey) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            newKey.encode(out.octet(32).varint(account));
+        }
+    }
+
+    /**
+     * The payer or the recipient makes this month's {@linkplain Mandate.Monthly standing payment}. It repeats the mandate's terms,
+     * so that its receipt alone proves what was paid.
+     */
+    record Collect(long payer, String name, long recipient, long amount) implements Operation {
+        public Collect {
+            Mandate.requireName(name);
+            require(amount > 0, "a payment moves at least one credit");
+        }
+
+        @Override
+        public Optional<Credit> credit() {
+            return Optional.of(new Credit(recipient, amount, false));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(33).varint(payer).text(name).varint(recipient).varint(amount);
         }
     }
 

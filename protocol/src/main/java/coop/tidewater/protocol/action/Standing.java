@@ -1,7 +1,11 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.NumberedAccount;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Whether an action with a good signature can take a position. All but {@link #OPEN} leave no trace in the order. */
 public enum Standing {
@@ -18,7 +22,7 @@ public enum Standing {
     UNKNOWN_SIGNER,
     /** Not final: the signer may rotate to this key in a later block. */
     WRONG_KEY,
-    /** Not final: the account may be unfrozen in a later block. */
+    /** Its co-op has frozen the account, or a vote holds it or this key back. Not final. */
     FROZEN;
 
     /** An action's standing against its signer's account, in a block of the given time. */
@@ -39,11 +43,47 @@ public enum Standing {
                 if (action.number() > Action.highestNumberAt(timeMillis)) {
                     yield NUMBER_TOO_HIGH;
                 }
-                if (signer.account().frozen()) {
-                    yield FROZEN;
-                }
-                yield action.key().equals(signer.account().key()) ? OPEN : WRONG_KEY;
+                yield ofKey(action, signer.account(), timeMillis);
             }
         };
+    }
+
+    private static Standing ofKey(Action action, Account signer, long timeMillis) {
+        if (signer.extended().isEmpty()) {
+            return signer.frozen() ? FROZEN : action.key().equals(signer.key()) ? OPEN : WRONG_KEY;
+        }
+        Access access = signer.accessAt(timeMillis);
+        if (!access.keys().contains(action.key())) {
+            return signer.frozen() ? FROZEN : WRONG_KEY;
+        }
+        boolean mayAct = !signer.frozen() && (access.empowers(action.key()) || isOnOwnAccess(action));
+        return mayAct || isFirstObjection(action, signer, timeMillis) ? OPEN : FROZEN;
+    }
+
+    private static boolean isOnOwnAccess(Action action) {
+        return switch (action.operation()) {
+            case Operation.Vote(long account, Motion motion) -> account == action.signer() && !motion.isOfMandate();
+            case Operation.Recover recover -> recover.account() == action.signer();
+            default -> false;
+        };
+    }
+
+    /**
+     * A key that has not voted can always halt its account. No freeze and no quota stops that, or an operator, or a thief who has
+     * used up the allowances, could keep the owner from objecting. It always succeeds, so it cannot be repeated.
+     */
+    public static boolean isFirstObjection(Action action, Account signer, long timeMillis) {
+        if (!(action.operation() instanceof Operation.Vote(long account, Motion.Halt _))
+                || account != action.signer()
+                || signer.extended().isEmpty()) {
+            return false;
+        }
+        Access access = signer.accessAt(timeMillis);
+        OptionalInt voter = access.voter(account, account, action.key());
+        boolean hasOthers =
+                access.keys().size() > 1 || !access.board().trustees().isEmpty();
+        return hasOthers
+                && voter.isPresent()
+                && access.motionsOf(voter.getAsInt()).isEmpty();
     }
 }

@@ -45,7 +45,15 @@ public enum Verdict {
     ALREADY_PAID(33, "that batch of the run is paid already"),
     NOT_AN_ARCHIVE(34, "the account is not that of a listed archive"),
     BEYOND_THE_HISTORY(35, "there are not yet so many blocks, or full pages of posts"),
-    COOP_HAS_AN_ARCHIVE(36, "another account of that co-op is a listed archive");
+    COOP_HAS_AN_ARCHIVE(36, "another account of that co-op is a listed archive"),
+    NO_VOTE(50, "that key has no vote on this"),
+    VOTE_OPEN(51, "keys cannot be added or changed while a vote on the account is open"),
+    UNFIT_CHANGE(52, "the change names a key that does not fit, or is over a limit on keys, votes or mandates"),
+    OVER_BUDGET(53, "the account or its co-op has too little of its memory budget left"),
+    NO_MANDATE(54, "no mandate allows that payment"),
+    MANDATE_EXISTS(55, "the account has a mandate of that name already"),
+    NOT_DUE(56, "the standing payment is not due in this month"),
+    PAYER_LOCKED(57, "the payer's account is frozen or locked");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

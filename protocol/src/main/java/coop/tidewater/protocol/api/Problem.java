@@ -109,7 +109,9 @@ public record Problem(Code code, String detail, Optional<OverQuota> overQuota) i
             case NUMBER_TOO_HIGH -> new Problem(Code.TOO_LARGE, number + " is higher than any that may be used yet");
             case UNKNOWN_SIGNER -> new Problem(Code.WRONG_KEY, "there is no account " + action.signer());
             case WRONG_KEY -> new Problem(Code.WRONG_KEY, "account " + action.signer() + " has another key");
-            case FROZEN -> new Problem(Code.FROZEN, "it keeps its credits and can be paid; ask its co-op");
+            case FROZEN ->
+                new Problem(
+                        Code.FROZEN, "its co-op or a vote on its keys holds it; it keeps its credits and can be paid");
             case OPEN -> throw new IllegalArgumentException("nothing is wrong with " + action);
         };
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.state;
 
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.wire.Decoder;
@@ -9,9 +10,10 @@ import java.util.Optional;
 /**
  * A member, a treasury or an operator.
  *
- * @param key the one key that speaks for it now
+ * @param key its first key, and nearly always its only one. {@link #accessAt} says who may act for it
  * @param steward whether it may enrol members into its co-op
  * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
+ * @param extended empty if it has one key and nothing else, so that such an account costs nothing more
  */
 public record Account(
         PublicKey key,
@@ -21,14 +23,21 @@ public record Account(
         long balance,
         UsedNumbers used,
         Roles roles,
-        Usage usage)
+        Usage usage,
+        Optional<Access> extended)
         implements StateRecord {
+    private static final int STEWARD = 1;
+    private static final int FROZEN = 2;
+    private static final int EXTENDED = 4;
+
     public static Account member(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE);
+        return new Account(
+                key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE, Optional.empty());
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
-        return new Account(key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE);
+        return new Account(
+                key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE, Optional.empty());
     }
 
     public Optional<Role> roleIn(long space) {
@@ -39,51 +48,64 @@ public record Account(
         return roleIn(space).filter(Role::isInSpace).isPresent();
     }
 
-    public Account withKey(PublicKey newKey) {
-        return new Account(newKey, coop, steward, frozen, balance, used, roles, usage);
+    public Access accessAt(long timeMillis) {
+        return extended.isEmpty() ? Access.of(key) : extended.get().at(timeMillis);
+    }
+
+    public Account withAccess(Access access) {
+        Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
+        return new Account(access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, kept);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, extended);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, extended);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage);
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, extended);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage);
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, extended);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles, usage);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage, extended);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, extended);
     }
 
     public static Account decode(Decoder in) {
+        PublicKey key = PublicKey.decode(in);
+        int coop = in.varint(Integer.MAX_VALUE);
+        int flags = in.varint(STEWARD | FROZEN | EXTENDED);
         return new Account(
-                PublicKey.decode(in),
-                in.varint(Integer.MAX_VALUE),
-                in.flag(),
-                in.flag(),
+                key,
+                coop,
+                (flags & STEWARD) != 0,
+                (flags & FROZEN) != 0,
                 in.varint(),
                 UsedNumbers.decode(in),
                 Roles.decode(in),
-                Usage.decode(in));
+                Usage.decode(in),
+                (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty());
     }
 
     @Override
     public void encode(Encoder out) {
         key.encode(out);
-        used.encode(out.varint(coop).flag(steward).flag(frozen).varint(balance));
+        int flags = (steward ? STEWARD : 0) | (frozen ? FROZEN : 0) | (extended.isPresent() ? EXTENDED : 0);
+        used.encode(out.varint(coop).octet(flags).varint(balance));
         roles.encode(out);
         usage.encode(out);
+        if (extended.isPresent()) {
+            extended.get().encode(out);
+        }
     }
 }

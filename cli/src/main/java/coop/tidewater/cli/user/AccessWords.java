@@ -1,0 +1,94 @@
+package coop.tidewater.cli.user;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.time.Duration;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Says in plain words who may act for an account, and what they have voted for. */
+public final class AccessWords {
+    private static final long LAST_MONTH = Mandate.Monthly.number(YearMonth.of(9999, 12));
+
+    private AccessWords() {}
+
+    /** A line for each key, trustee, vote and mandate. */
+    public static List<String> linesOf(Access access) {
+        var lines = new ArrayList<String>();
+        access.keys().forEach(key -> lines.add("key " + key));
+        if (!access.board().trustees().isEmpty()) {
+            lines.add("has " + of(access.board()));
+        }
+        access.mandates().forEach(mandate -> lines.add("may " + of(mandate)));
+        access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion())));
+        access.pending()
+                .ifPresent(pending -> lines.add("at " + Words.time(pending.dueMillis()) + " it will "
+                        + of(access.pendingMotion().orElseThrow()) + ", unless the votes change"));
+        if (access.isLocked()) {
+            lines.add("locked: it can be paid, but its keys can only vote");
+        }
+        return lines;
+    }
+
+    public static String of(Motion motion) {
+        return switch (motion) {
+            case Motion.Withdraw _ -> "withdraw its votes";
+            case Motion.Halt _ -> "halt the account";
+            case Motion.KeepOnly(PublicKey key) -> "keep only the key " + key;
+            case Motion.Revoke(PublicKey key) -> "revoke the key " + key;
+            case Motion.Appoint(Board board) -> "have " + of(board);
+            case Motion.Grant(Mandate mandate) -> of(mandate);
+            case Motion.Cancel(String name) -> "cancel the mandate \"" + Words.harmless(name) + "\"";
+        };
+    }
+
+    private static String of(Board board) {
+        String names = board.trustees().stream()
+                .map(trustee -> AccountName.of(trustee.account()))
+                .collect(Collectors.joining(", "));
+        if (board.areOfficers()) {
+            return "the officers " + names + ", of whom " + board.quorum() + " decide";
+        }
+        String delay = "a delay of " + Words.span(Duration.ofSeconds(board.delaySeconds()));
+        return names.isEmpty()
+                ? "no guardians, and " + delay
+                : "the guardians " + names + ", of whom " + board.quorum() + " decide after " + delay;
+    }
+
+    private static String of(Mandate mandate) {
+        String name = "\"" + Words.harmless(mandate.name()) + "\"";
+        return switch (mandate) {
+            case Mandate.ForRun(PublicKey key, RunId run, long credits) ->
+                "pay %s in the run %s (%,d rows, fingerprint %s), by the key %s"
+                        .formatted(
+                                Words.credits(credits),
+                                name,
+                                run.rows(),
+                                run.root().toString().substring(0, 32),
+                                key);
+            case Mandate.Monthly monthly ->
+                "pay %s a month to %s as %s, from %s"
+                        .formatted(
+                                Words.credits(monthly.amount()),
+                                AccountName.of(monthly.recipient()),
+                                name,
+                                YearMonth.of(1970, 1).plusMonths(Math.min(monthly.nextMonth(), LAST_MONTH)));
+        };
+    }
+
+    private static String voter(Access access, int voter) {
+        return access.isTrustee(voter)
+                ? AccountName.of(access.board()
+                        .trustees()
+                        .get(voter - access.keys().size())
+                        .account())
+                : "the key " + access.keys().get(voter);
+    }
+}

@@ -1,0 +1,101 @@
+// Keys, votes and mandates as docs/ACCESS.md gives them. A voter is named here by account and key, not by place.
+import { isDeepStrictEqual as same } from 'node:util';
+
+const NO_BOARD = { areOfficers: false, trustees: [], quorum: 0, delaySeconds: 3 * 86_400 };
+
+export const monthOf = (time) => 12 * (new Date(time).getUTCFullYear() - 1970) + new Date(time).getUTCMonth();
+
+export class Access {
+  board = NO_BOARD;
+  votes = [];
+  pending = null;
+  mandates = [];
+
+  constructor(key) {
+    this.keys = [key];
+  }
+
+  /** If a motion's time has come, a copy in which it is carried: the record itself changes only when it is next written. */
+  at(time) {
+    if (!(this.pending?.due <= time)) return this;
+    const copy = Object.assign(new Access(), structuredClone({ ...this }));
+    copy.carry(this.pending.motion);
+    return copy;
+  }
+
+  /** As the account's record must have it. */
+  shown() {
+    const { keys: [key, ...otherKeys], board, mandates } = this;
+    const placeOf = (vote) => (vote.isOwn ? this.keys.indexOf(vote.key) : this.keys.length + board.trustees.findIndex(({ account }) => account === vote.signer));
+    const votes = this.votes.map((vote) => ({ voter: placeOf(vote), motion: vote.motion }));
+    const pending = this.pending && { vote: votes.findIndex(({ motion }) => same(motion, this.pending.motion)), due: this.pending.due };
+    const isPlain = otherKeys.length + votes.length + mandates.length === 0 && same(board, NO_BOARD);
+    return { key, access: isPlain ? null : { otherKeys, board, votes, pending, mandates } };
+  }
+
+  get isLocked() {
+    const isHalted = this.votes.some(({ motion }) => motion.kind === 'halt');
+    if (this.board.areOfficers) return isHalted;
+    return isHalted || this.votes.some(({ isOwn, motion }) => !isOwn || !same(motion, this.votes[0].motion));
+  }
+
+  empowers(key) {
+    return this.keys.includes(key) && !this.isLocked && this.#keysAfter(this.pending?.motion).includes(key);
+  }
+
+  hasVote({ isOwn, signer, key }) {
+    return isOwn ? !this.board.areOfficers : this.board.trustees.some((trustee) => same(trustee, { account: signer, key }));
+  }
+
+  mandate(name) {
+    return this.mandates.find((mandate) => mandate.name === name);
+  }
+
+  cast(voter, motion, time) {
+    const { areOfficers, trustees, quorum, delaySeconds } = this.board;
+    const isChange = !['halt', 'withdraw'].includes(motion.kind);
+    const isAlone = this.keys.length === 1 && trustees.length === 0;
+    const resigns = same(motion, { kind: 'revoke', key: voter.key }) && this.votes.length === 0;
+    if (motion.kind === 'cancel' || (voter.isOwn && isChange && (isAlone || resigns || motion.kind === 'grant'))) return this.carry(motion);
+
+    const isReplaced = (vote) => vote.key === voter.key && vote.isOwn === voter.isOwn && (!areOfficers || motion.kind === 'withdraw' || same(vote.motion, motion));
+    this.votes = [...this.votes.filter((vote) => !isReplaced(vote)), ...(motion.kind === 'withdraw' ? [] : [{ ...voter, motion }])];
+    if (areOfficers) {
+      if (!isChange || this.#support(motion) < quorum) return;
+      this.votes = this.votes.filter((vote) => !same(vote.motion, motion));
+      return this.carry(motion);
+    }
+    const leader = this.votes.map((vote) => vote.motion).find((each) => each.kind !== 'halt' && this.#leads(each));
+    if (!same(leader, this.pending?.motion)) this.pending = leader ? { motion: leader, due: time + 1000 * delaySeconds } : null;
+  }
+
+  carry(motion) {
+    if (motion.kind === 'grant') return void this.mandates.push({ ...motion.mandate });
+    if (motion.kind === 'cancel') return void (this.mandates = this.mandates.filter(({ name }) => name !== motion.name));
+    if (motion.kind === 'appoint') this.board = motion.board;
+    if (motion.kind === 'revoke' && !this.keys.includes(motion.key)) {
+      const trustees = this.board.trustees.filter(({ key }) => key !== motion.key);
+      this.board = trustees.length < this.board.quorum ? NO_BOARD : { ...this.board, trustees };
+    }
+    this.setKeys(this.#keysAfter(motion));
+  }
+
+  setKeys(keys) {
+    Object.assign(this, { keys, votes: [], pending: null, mandates: this.mandates.filter(({ key }) => keys.includes(key)) });
+  }
+
+  #keysAfter(motion) {
+    return motion?.kind === 'keepOnly' ? [motion.key] : this.keys.filter((key) => motion?.kind !== 'revoke' || key !== motion.key);
+  }
+
+  #support(motion) {
+    return new Set(this.votes.filter((vote) => same(vote.motion, motion)).map(({ isOwn, key }) => (isOwn ? 'the owner' : key))).size;
+  }
+
+  #leads(motion) {
+    const [support, rivals] = [this.#support(motion), this.votes.filter((vote) => !same(vote.motion, motion))];
+    if (rivals.length === 0 && this.votes.some(({ isOwn }) => isOwn)) return true;
+    const isMajority = 2 * support > this.board.trustees.length + 1;
+    return support >= this.board.quorum && rivals.every((rival) => isMajority && support > this.#support(rival.motion));
+  }
+}

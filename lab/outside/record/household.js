@@ -1,0 +1,53 @@
+// A member with two devices and two friends. Thief, owner, guardians and landlord all act at once, so the order decides.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { monthOf } from '../check/access.js';
+import { batchesOf, keyPair, motions, operations } from '../protocol/actions.js';
+
+const DELAY_SECONDS = 1;
+const ROUNDS = 6;
+const ROUND_MILLIS = 700;
+const CREDITS = 100;
+const RENT = 7;
+
+export class Household {
+  #courier;
+  #crowd;
+  #random;
+  #bank;
+
+  constructor(courier, crowd, random, bank) {
+    this.#courier = courier;
+    this.#crowd = crowd;
+    this.#random = random;
+    this.#bank = bank;
+  }
+
+  async quarrel() {
+    const [owner, ...friends] = await Promise.all([0, 1, 2].map(() => this.#crowd.enrol()));
+    if (!owner || friends.includes(null)) return;
+    const { account } = owner;
+    const isTreasury = this.#random.chance(0.3);
+    const [stolen, fresh] = [keyPair(), keyPair()];
+    await this.#courier.perform(this.#bank, operations.transfer(account, CREDITS));
+    await this.#courier.perform(owner, operations.vote(account, motions.appoint(friends, 2, isTreasury ? 0 : DELAY_SECONDS)));
+    await this.#courier.perform(owner, operations.addKey(stolen, account));
+
+    const landlord = friends[0].account;
+    const rows = [[landlord, 3], [friends[1].account, 4]];
+    const vote = (motion) => operations.vote(account, motion);
+    const rent = vote(motions.grantMonthly(owner.keys.key, 'rent', landlord, RENT, monthOf(Date.now())));
+    const deeds = [
+      rent, rent, vote(motions.cancel('rent')), operations.collect(account, 'rent', landlord, RENT), operations.collect(account, 'rent', landlord, RENT + 1),
+      vote(motions.grantRun(owner.keys.key, 'wages', rows, 7)), batchesOf('wages', rows)[0], operations.transfer(landlord, 1),
+      vote(motions.halt()), vote(motions.withdraw()), vote(motions.withdraw()), vote(motions.revoke(stolen.key)), vote(motions.revoke(owner.keys.key)),
+      operations.recover(account, fresh), operations.recover(account, fresh),
+    ];
+    const parties = [[owner, owner.keys], [owner, stolen], [owner, fresh], ...friends.map((friend) => [friend, friend.keys])];
+    for (let round = 0; round < ROUNDS; round++) {
+      // In half the rounds all do the same, or a quorum would be rare.
+      const agreed = this.#random.chance(0.5) && this.#random.pick(deeds);
+      for (const [member, keys] of parties) this.#courier.sendOnce(this.#courier.sign(member, agreed || this.#random.pick(deeds), { keys }));
+      await Promise.all([sleep(ROUND_MILLIS), this.#courier.read('accounts', account)]);
+    }
+  }
+}

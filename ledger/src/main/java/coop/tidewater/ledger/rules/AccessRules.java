@@ -1,0 +1,190 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Account;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Keys, votes and mandates (docs/ACCESS.md). An account answers for the memory of its own access, whoever votes on it. */
+final class AccessRules {
+    private final Records records;
+    private final Meter meter;
+    private final long timeMillis;
+
+    AccessRules(Records records, Meter meter, long timeMillis) {
+        this.records = records;
+        this.meter = meter;
+        this.timeMillis = timeMillis;
+    }
+
+    /** Writes down a motion whose time has come. That changes nobody's rights, and only ever frees memory. */
+    void settle(ActingAccount signer) {
+        if (signer.account()
+                .extended()
+                .filter(access -> access.pending().isPresent())
+                .isPresent()) {
+            store(signer.number(), accessOf(signer.number()));
+        }
+    }
+
+    Verdict addKey(ActingAccount signer, PublicKey key) {
+        return changeKeys(signer, key, keys -> Stream.concat(keys, Stream.of(key)));
+    }
+
+    Verdict rotateKey(ActingAccount signer, PublicKey key) {
+        return changeKeys(signer, key, keys -> keys.map(held -> held.equals(signer.key()) ? key : held));
+    }
+
+    private Verdict changeKeys(ActingAccount signer, PublicKey key, UnaryOperator<Stream<PublicKey>> change) {
+        Access access = accessOf(signer.number());
+        List<PublicKey> keys = change.apply(access.keys().stream()).toList();
+        if (isOperator(signer.number())) {
+            return Verdict.KEY_HELD_BY_ROSTER;
+        }
+        if (access.board().areOfficers()) {
+            return Verdict.NO_VOTE;
+        }
+        if (!access.votes().isEmpty()) {
+            return Verdict.VOTE_OPEN;
+        }
+        if (keys.size() > Access.MAX_KEYS || Collections.frequency(keys, key) > 1) {
+            return Verdict.UNFIT_CHANGE;
+        }
+        return store(signer.number(), access.governedBy(keys, access.board()));
+    }
+
+    Verdict vote(ActingAccount signer, long ward, Motion motion) {
+        if (records.accounts().get(ward).isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (isOperator(ward)) {
+            return Verdict.KEY_HELD_BY_ROSTER;
+        }
+        Access access = accessOf(ward);
+        OptionalInt voter = access.voter(ward, signer.number(), signer.key());
+        if (voter.isEmpty() || (motion.isOfMandate() && isGuardian(access, voter.getAsInt()))) {
+            return Verdict.NO_VOTE;
+        }
+        Verdict verdict = check(signer, ward, access, motion);
+        if (verdict != Verdict.DONE) {
+            return verdict;
+        }
+        Access voted = Ballot.cast(access, voter.getAsInt(), motion, timeMillis);
+        long backed = voted.motionsOf(voter.getAsInt()).stream()
+                .filter(each -> !(each instanceof Motion.Halt))
+                .count();
+        return backed > Access.MAX_VOTES_OF_OFFICER ? Verdict.UNFIT_CHANGE : store(ward, voted);
+    }
+
+    private Verdict check(ActingAccount signer, long ward, Access access, Motion motion) {
+        return switch (motion) {
+            case Motion.Appoint(Board board) ->
+                fitIf(board.trustees().stream().allMatch(trustee -> trustee.account() != ward && holdsKey(trustee)));
+            case Motion.Grant(Mandate mandate)
+            when access.mandate(mandate.name()).isPresent() -> Verdict.MANDATE_EXISTS;
+            case Motion.Grant(Mandate mandate) ->
+                fitIf(access.mandates().size() < Access.MAX_MANDATES
+                        && (access.board().areOfficers()
+                                ? access.keys().contains(mandate.key())
+                                : mandate instanceof Mandate.Monthly
+                                        && mandate.key().equals(signer.key())));
+            case Motion.Cancel(String name) -> access.mandate(name).isPresent() ? Verdict.DONE : Verdict.NO_MANDATE;
+            default -> fitIf(access.allows(motion));
+        };
+    }
+
+    /** A treasury pays nothing but what its officers have approved. */
+    boolean isTreasury(ActingAccount payer) {
+        return payer.account().extended().isPresent()
+                && accessOf(payer.number()).board().areOfficers();
+    }
+
+    Verdict payBatch(ActingAccount payer, Operation.PayBatch batch, Supplier<Verdict> pay) {
+        if (!isTreasury(payer)) {
+            return pay.get();
+        }
+        Access access = accessOf(payer.number());
+        long credits = batch.credits().orElse(Long.MAX_VALUE);
+        if (!(access.mandate(batch.run().name()).orElse(null)
+                        instanceof Mandate.ForRun(PublicKey key, RunId run, long left))
+                || !key.equals(payer.key())
+                || !run.equals(batch.run())
+                || credits > left) {
+            return Verdict.NO_MANDATE;
+        }
+        Optional<Mandate> rest =
+                credits < left ? Optional.of(new Mandate.ForRun(key, run, left - credits)) : Optional.empty();
+        return draw(payer.number(), access.withMandate(run.name(), rest), pay);
+    }
+
+    /** Either side may send a standing payment, since all that the sender chooses is the day. */
+    Verdict collect(ActingAccount signer, Operation.Collect wanted, Supplier<Verdict> pay) {
+        Optional<Account> payer = records.accounts().get(wanted.payer());
+        if (payer.isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        Access access = accessOf(wanted.payer());
+        if (!(access.mandate(wanted.name()).orElse(null) instanceof Mandate.Monthly mandate)
+                || mandate.recipient() != wanted.recipient()
+                || mandate.amount() != wanted.amount()
+                || (signer.number() != wanted.payer() && signer.number() != wanted.recipient())) {
+            return Verdict.NO_MANDATE;
+        }
+        if (payer.get().frozen() || !access.empowers(mandate.key())) {
+            return Verdict.PAYER_LOCKED;
+        }
+        return mandate.isDueAt(timeMillis)
+                ? draw(wanted.payer(), access.withMandate(mandate.name(), Optional.of(mandate.paidAt(timeMillis))), pay)
+                : Verdict.NOT_DUE;
+    }
+
+    private Verdict draw(long payer, Access drawn, Supplier<Verdict> pay) {
+        Verdict verdict = pay.get();
+        return verdict == Verdict.DONE ? store(payer, drawn) : verdict;
+    }
+
+    /** The one place where an access changes. It is refused only if it would grow, and there is no room. */
+    private Verdict store(long number, Access access) {
+        Account account = records.accounts().get(number).orElseThrow();
+        long moreBytes = Prices.of(access) - account.extended().map(Prices::of).orElse(0L);
+        if (moreBytes > 0 && !meter.hasRoom(account, moreBytes)) {
+            return Verdict.OVER_BUDGET;
+        }
+        records.accounts().set(number, account.withAccess(access));
+        meter.hold(number, moreBytes);
+        return Verdict.DONE;
+    }
+
+    private Access accessOf(long account) {
+        return records.accounts().get(account).orElseThrow().accessAt(timeMillis);
+    }
+
+    private boolean holdsKey(Board.Trustee trustee) {
+        return records.accounts().get(trustee.account()).isPresent()
+                && accessOf(trustee.account()).keys().contains(trustee.key());
+    }
+
+    private boolean isOperator(long account) {
+        return records.governance().seatOperatedBy(account).isPresent();
+    }
+
+    private static boolean isGuardian(Access access, int voter) {
+        return access.isTrustee(voter) && !access.board().areOfficers();
+    }
+
+    private static Verdict fitIf(boolean fits) {
+        return fits ? Verdict.DONE : Verdict.UNFIT_CHANGE;
+    }
+}

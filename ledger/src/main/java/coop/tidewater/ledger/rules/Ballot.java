@@ -1,0 +1,98 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Motion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Counts the votes on one account's access (docs/ACCESS.md). It knows nothing of other records. */
+final class Ballot {
+    private Ballot() {}
+
+    /** The access after this vote, which has been found to be in order. */
+    static Access cast(Access access, int voter, Motion motion, long timeMillis) {
+        if (needsNobodyElse(access, voter, motion)) {
+            return access.carrying(motion);
+        }
+        boolean replaces = !access.board().areOfficers() || motion instanceof Motion.Withdraw;
+        var votes = new ArrayList<>(access.votes());
+        votes.removeIf(
+                vote -> vote.voter() == voter && (replaces || vote.motion().equals(motion)));
+        if (!(motion instanceof Motion.Withdraw)) {
+            votes.add(new Access.Vote(voter, motion));
+        }
+        Access voted = access.withVotes(List.copyOf(votes), Optional.empty());
+        return access.board().areOfficers() ? countOfficers(voted, motion) : count(access, voted, timeMillis);
+    }
+
+    /** Stopping a payment harms nobody. And an owner need not wait to set one up, to give up a key, or when nobody could object. */
+    private static boolean needsNobodyElse(Access access, int voter, Motion motion) {
+        if (motion instanceof Motion.Cancel) {
+            return true;
+        }
+        if (access.isTrustee(voter) || motion instanceof Motion.Halt || motion instanceof Motion.Withdraw) {
+            return false;
+        }
+        boolean isAlone = access.keys().size() == 1 && access.board().trustees().isEmpty();
+        boolean resigns = motion.equals(new Motion.Revoke(access.keys().get(voter)))
+                && access.votes().isEmpty();
+        return isAlone || resigns || motion instanceof Motion.Grant;
+    }
+
+    private static Access countOfficers(Access access, Motion motion) {
+        if (motion instanceof Motion.Halt
+                || support(access, motion) < access.board().quorum()) {
+            return access;
+        }
+        List<Access.Vote> rest = access.votes().stream()
+                .filter(vote -> !vote.motion().equals(motion))
+                .toList();
+        return access.withVotes(rest, Optional.empty()).carrying(motion);
+    }
+
+    /** The delay runs for as long as the same motion leads, and starts again whenever another does. */
+    private static Access count(Access before, Access voted, long timeMillis) {
+        List<Motion> motions = voted.votes().stream().map(Access.Vote::motion).toList();
+        Optional<Access.Pending> pending = motions.stream()
+                .filter(motion -> !(motion instanceof Motion.Halt) && leads(voted, motion, motions))
+                .findFirst()
+                .map(motion -> new Access.Pending(
+                        motions.indexOf(motion),
+                        before.pendingMotion().equals(Optional.of(motion))
+                                ? before.pending().orElseThrow().dueMillis()
+                                : timeMillis + 1000L * voted.board().delaySeconds()));
+        return voted.withVotes(voted.votes(), pending);
+    }
+
+    /** Unopposed, the owner or a quorum of guardians is enough. Opposed, it takes a majority of the guardians and the owner. */
+    private static boolean leads(Access access, Motion motion, List<Motion> all) {
+        Board board = access.board();
+        long support = support(access, motion);
+        long opposition = all.stream()
+                .filter(other -> !other.equals(motion))
+                .mapToLong(other -> support(access, other))
+                .max()
+                .orElse(0);
+        if (opposition == 0) {
+            return isOwners(access, motion) || support >= board.quorum();
+        }
+        return support > opposition
+                && support >= board.quorum()
+                && 2 * support > board.trustees().size() + 1;
+    }
+
+    /** The account's own keys count as one between them, since a thief can add more. */
+    private static long support(Access access, Motion motion) {
+        long trustees = access.votes().stream()
+                .filter(vote -> vote.motion().equals(motion) && access.isTrustee(vote.voter()))
+                .count();
+        return trustees + (isOwners(access, motion) ? 1 : 0);
+    }
+
+    private static boolean isOwners(Access access, Motion motion) {
+        return access.votes().stream()
+                .anyMatch(vote -> vote.motion().equals(motion) && !access.isTrustee(vote.voter()));
+    }
+}

@@ -1,0 +1,162 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** docs/ACCESS.md for one account, as plainly as can be. It is told what was done, and says whether that was allowed. */
+final class SimpleAccount {
+    /** A key, and the account that it signs for. */
+    record Party(long account, PublicKey key) {}
+
+    private record Cast(Party party, Motion motion) {}
+
+    final long number;
+    final List<PublicKey> keys = new ArrayList<>();
+    final List<Party> trustees = new ArrayList<>();
+    final Map<String, Mandate> mandates = new HashMap<>();
+    long balance = Town.BALANCE;
+    boolean isTreasury;
+
+    private final List<Cast> votes = new ArrayList<>();
+    private int quorum;
+    private long delayMillis;
+    private Optional<Motion> leader = Optional.empty();
+    private long leadingSinceMillis;
+
+    SimpleAccount(long number) {
+        this.number = number;
+        keys.add(Town.keyOf(number).publicKey());
+        seat(Board.NONE);
+    }
+
+    /** Whether a motion took effect. */
+    boolean passTo(long timeMillis) {
+        boolean isDue = leader.isPresent() && timeMillis >= leadingSinceMillis + delayMillis;
+        if (isDue) {
+            carry(leader.get());
+        }
+        return isDue;
+    }
+
+    boolean hasVotes() {
+        return !votes.isEmpty();
+    }
+
+    boolean isLocked() {
+        Set<Motion> motions = votes.stream().map(Cast::motion).collect(Collectors.toSet());
+        boolean isDisputed = motions.size() > 1 || votes.stream().anyMatch(vote -> !isOwn(vote.party));
+        return motions.contains(Motion.HALT) || (isDisputed && !isTreasury);
+    }
+
+    boolean empowers(PublicKey key) {
+        return keys.contains(key)
+                && !isLocked()
+                && !leader.map(motion -> removes(motion, key)).orElse(false);
+    }
+
+    boolean mayVote(Party party, Motion motion) {
+        return isOwn(party) ? !isTreasury : trustees.contains(party) && (isTreasury || !motion.isOfMandate());
+    }
+
+    void vote(Party party, Motion motion, long timeMillis) {
+        boolean isChange = !motion.equals(Motion.HALT) && !motion.equals(Motion.WITHDRAW);
+        boolean isOwnAffair = motion instanceof Motion.Grant
+                || keys.size() + trustees.size() == 1
+                || (votes.isEmpty() && motion.equals(new Motion.Revoke(party.key)));
+        if (motion instanceof Motion.Cancel || (isChange && isOwn(party) && isOwnAffair)) {
+            carry(motion);
+            return;
+        }
+        votes.removeIf(vote -> vote.party.equals(party) && (!isTreasury || motion.equals(Motion.WITHDRAW)));
+        if (!motion.equals(Motion.WITHDRAW)) {
+            votes.add(new Cast(party, motion));
+        }
+        if (isTreasury) {
+            if (isChange && backers(motion).size() >= quorum) {
+                votes.removeIf(vote -> vote.motion.equals(motion));
+                carry(motion);
+            }
+            return;
+        }
+        Optional<Motion> leading =
+                votes.stream().map(Cast::motion).filter(this::leads).findAny();
+        leadingSinceMillis = leading.equals(leader) ? leadingSinceMillis : timeMillis;
+        leader = leading;
+    }
+
+    void keysChanged() {
+        votes.clear();
+        leader = Optional.empty();
+        mandates.values().removeIf(mandate -> !keys.contains(mandate.key()));
+    }
+
+    private boolean leads(Motion motion) {
+        Set<Long> backers = backers(motion);
+        List<Cast> against =
+                votes.stream().filter(vote -> !vote.motion.equals(motion)).toList();
+        boolean prevails = backers.size() > (trustees.size() + 1) / 2.0
+                && against.stream().allMatch(vote -> backers(vote.motion).size() < backers.size());
+        return !motion.equals(Motion.HALT)
+                && (against.isEmpty()
+                        ? backers.contains(number) || backers.size() >= quorum
+                        : prevails && backers.size() >= quorum);
+    }
+
+    /** By account, so the owner counts once. */
+    private Set<Long> backers(Motion motion) {
+        return votes.stream()
+                .filter(vote -> vote.motion.equals(motion))
+                .map(vote -> vote.party.account)
+                .collect(Collectors.toSet());
+    }
+
+    private void carry(Motion motion) {
+        switch (motion) {
+            case Motion.Grant(Mandate mandate) -> mandates.put(mandate.name(), mandate);
+            case Motion.Cancel(String name) -> mandates.remove(name);
+            case Motion.Appoint(Board board) -> seat(board);
+            case Motion.Revoke(PublicKey key)
+            when !keys.contains(key) -> {
+                trustees.removeIf(trustee -> trustee.key.equals(key));
+                if (trustees.size() < quorum) {
+                    seat(Board.NONE);
+                }
+            }
+            case Motion.KeepOnly(PublicKey key) -> {
+                keys.clear();
+                keys.add(key);
+            }
+            default -> keys.removeIf(key -> removes(motion, key));
+        }
+        if (!motion.isOfMandate()) {
+            keysChanged();
+        }
+    }
+
+    private void seat(Board board) {
+        trustees.clear();
+        board.trustees().forEach(trustee -> trustees.add(new Party(trustee.account(), trustee.key())));
+        isTreasury = board.areOfficers();
+        quorum = board.quorum();
+        delayMillis = 1000L * board.delaySeconds();
+    }
+
+    private static boolean removes(Motion motion, PublicKey key) {
+        return motion instanceof Motion.KeepOnly(PublicKey kept)
+                ? !kept.equals(key)
+                : motion.equals(new Motion.Revoke(key));
+    }
+
+    private boolean isOwn(Party party) {
+        return party.account == number;
+    }
+}
