@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 /** Random keys, votes, mandates and payments through the rules, each held against a {@link SimpleAccount}. */
 class RandomAccessTest {
     private static final int ACCOUNTS = 6;
-    private static final int STEPS = 1_500;
+    private static final int STEPS = 400;
     private static final long HOUR_MILLIS = 3_600_000;
     private static final List<String> NAMES = List.of("rent", "wages");
     /** So small that accounts and their co-op run out of it. */
@@ -48,7 +48,7 @@ class RandomAccessTest {
 
     @Test
     void nothingIsSpentWithoutAuthorityAndNoMandateOrQuotaIsExceeded() {
-        assertThat(run(1, 20))
+        assertThat(run(1, 60))
                 .as("what the sequences reached")
                 .contains(
                         "a delay ran out",
@@ -102,6 +102,9 @@ class RandomAccessTest {
         var reached = new HashSet<String>();
         for (int seed = firstSeed; seed < firstSeed + count; seed++) {
             var world = new World(seed, seed % 4 == 0 ? TIGHT : Budget.BASE);
+            world.act(
+                    new Party(5, Town.keyOf(5).publicKey()),
+                    new Operation.Vote(5, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(2, 3, 4), 2))));
             for (int step = 0; step < STEPS; step++) {
                 world.step();
             }
@@ -201,7 +204,7 @@ class RandomAccessTest {
         private boolean vote(Party party, long number, Motion motion) {
             SimpleAccount signer = accounts.get((int) party.account());
             SimpleAccount ward = accounts.get((int) number);
-            boolean maySign = party.account() == number && !motion.isOfMandate()
+            boolean maySign = party.account() == number && !Motion.isOfMandate(motion)
                     ? signer.keys.contains(party.key())
                     : signer.empowers(party.key());
             boolean isAllowed = maySign && ward.mayVote(party, motion);
@@ -340,7 +343,7 @@ class RandomAccessTest {
                                 new Operation.Collect(ward.number, name, terms.recipient(), terms.amount())));
                 return new Mandate.Monthly(pick(ward.keys), name, row.recipient(), row.amount(), random.nextInt(3));
             }
-            String name = "run " + random.nextInt(5);
+            String name = "run " + random.nextInt(40);
             Stream.of(row, other).forEach(terms -> recent.add(new PaymentRun(name, List.of(terms)).batch(0)));
             return new Mandate.ForRun(
                     pick(ward.keys),

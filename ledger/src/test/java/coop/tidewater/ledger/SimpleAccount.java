@@ -64,7 +64,7 @@ final class SimpleAccount {
     }
 
     boolean mayVote(Party party, Motion motion) {
-        return isOwn(party) ? !isTreasury : trustees.contains(party) && (isTreasury || !motion.isOfMandate());
+        return isOwn(party) ? !isTreasury : trustees.contains(party) && (isTreasury || !Motion.isOfMandate(motion));
     }
 
     void vote(Party party, Motion motion, long timeMillis) {
@@ -137,7 +137,7 @@ final class SimpleAccount {
             }
             default -> keys.removeIf(key -> removes(motion, key));
         }
-        if (!motion.isOfMandate()) {
+        if (!Motion.isOfMandate(motion)) {
             keysChanged();
         }
     }

@@ -74,7 +74,7 @@ final class AccessRules {
         }
         Access access = accessOf(ward);
         OptionalInt voter = access.voter(ward, signer.number(), signer.key());
-        if (voter.isEmpty() || (motion.isOfMandate() && isGuardian(access, voter.getAsInt()))) {
+        if (voter.isEmpty() || (Motion.isOfMandate(motion) && isGuardian(access, voter.getAsInt()))) {
             return Verdict.NO_VOTE;
         }
         Verdict verdict = check(signer, ward, access, motion);

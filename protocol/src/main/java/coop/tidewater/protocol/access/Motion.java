@@ -13,8 +13,8 @@ public sealed interface Motion {
     void encode(Encoder out);
 
     /** Whether it changes only what may be paid, and not who decides. */
-    default boolean isOfMandate() {
-        return this instanceof Grant || this instanceof Cancel;
+    static boolean isOfMandate(Motion motion) {
+        return motion instanceof Grant || motion instanceof Cancel;
     }
 
     static Motion decode(Decoder in) {

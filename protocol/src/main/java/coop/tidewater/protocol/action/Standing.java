@@ -62,7 +62,8 @@ public enum Standing {
 
     private static boolean isOnOwnAccess(Action action) {
         return switch (action.operation()) {
-            case Operation.Vote(long account, Motion motion) -> account == action.signer() && !motion.isOfMandate();
+            case Operation.Vote(long account, Motion motion) ->
+                account == action.signer() && !Motion.isOfMandate(motion);
             case Operation.Recover recover -> recover.account() == action.signer();
             default -> false;
         };
