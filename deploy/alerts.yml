@@ -83,3 +83,16 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "A co-op has used nine tenths of a quota. 'commons status' names its heaviest account; 'commons roster budget' proposes more."
+
+      - alert: CommonsProposalAwaitsYou
+        expr: commons_proposal_approvals_lacking{approved_here="false"} > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "Proposal {{ $labels.proposal }} ({{ $labels.change }}) needs {{ $value }} more approvals, and lacks yours. 'commons status' says what it would change."
+
+      - alert: CommonsProposalIsCarried
+        expr: commons_proposal_approvals_lacking == 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "Proposal {{ $labels.proposal }} ({{ $labels.change }}) has its approvals. Any operator can carry it out: 'commons roster enact {{ $labels.proposal }}'."

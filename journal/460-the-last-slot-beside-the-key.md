@@ -15,5 +15,6 @@ The last was chosen; the others were only reasoned about. On a shared and busy m
 appended to a log took 0.95 and 2.7 (`open`, `write`, `fdatasync` in a loop). A node makes some ten events a second, and the syncs before a block's share pay nothing.
 The simulator does not charge for it.
 
-**What fell away.** The file is made with the key and says "nothing yet", so `--founder`, `--newcomer` and the marker `founded` are gone. Nobody can now claim by mistake
-that a wiped node is new. The file names its key, since otherwise a key from a backup could inherit the "nothing yet" of one that was made a moment before.
+**A wrong step.** The file is made with the key and says "nothing yet", so at first that alone told a new node from a wiped one. An attack showed that people copy
+their keys just after making them, and that file with them. Now it counts only together with the data folder's marker `founded`. The file names its key, since
+otherwise a key from a backup could inherit the "nothing yet" of one that was made a moment before.

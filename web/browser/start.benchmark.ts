@@ -50,7 +50,11 @@ class StandIn {
   /** Each change puts a new node in the place of an old one. */
   constructor(changes: number) {
     const { seats } = rosterOf(0n, upTo(SEATS + changes));
-    const rosterAt = (epoch: number) => ({ epoch: BigInt(epoch), seats: seats.slice(epoch, epoch + SEATS) });
+    const rosterAt = (epoch: number) => ({
+      epoch: BigInt(epoch),
+      version: 1n,
+      seats: seats.slice(epoch, epoch + SEATS),
+    });
     this.coops = new Federation(rosterAt(0));
     this.#roster = rosterAt(changes);
     this.#rosterFrames = upTo(changes).map((epoch) => {

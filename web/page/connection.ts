@@ -28,6 +28,7 @@ export class Connection {
   readonly trouble = signal<Setback | undefined>(undefined);
   /** Set while the newest answer's time is far from this device's clock: by how much it is older. */
   readonly ageMillis = signal<number | undefined>(undefined);
+  readonly unknownVersion = signal<bigint | undefined>(undefined);
   readonly liars = signal<readonly string[]>([]);
 
   /** For whatever is asked again soon anyway: each node gets one try. */
@@ -104,10 +105,15 @@ export class Connection {
   }
 
   async readAll<T>(asked: readonly Query<T>[]): Promise<Reading<T>[]> {
-    const readings = await this.client.readNewest(asked, this.once).catch((error) => {
-      this.trouble.value = error.last;
-      throw error;
-    });
+    const readings = await this.client
+      .readNewest(asked, this.once)
+      .catch((error) => {
+        this.trouble.value = error.last;
+        throw error;
+      })
+      .finally(() => {
+        this.unknownVersion.value = this.client.verifier.unknownVersion;
+      });
     this.trouble.value = undefined;
     const age = Date.now() - Number(readings[0]?.time);
     this.ageMillis.value = Math.abs(age) > MAX_AGE_MILLIS ? age : undefined;

@@ -15,7 +15,7 @@ import { Network } from "./views/network.tsx";
 import { Settings } from "./views/settings.tsx";
 import { SpaceView } from "./views/space.tsx";
 import { Spaces } from "./views/spaces.tsx";
-import { ageWarning, hostOf, setbackWords } from "./words.ts";
+import { ageWarning, hostOf, outdatedWarning, setbackWords } from "./words.ts";
 
 const TABS = { account: "Account", spaces: "Spaces", check: "Check", network: "Network", settings: "Settings" };
 
@@ -49,7 +49,7 @@ function Frame({ children }: { children: ComponentChildren }) {
   );
 }
 
-function Warnings({ connection: { trouble, ageMillis, liars } }: { connection: Connection }) {
+function Warnings({ connection: { trouble, ageMillis, liars, unknownVersion } }: { connection: Connection }) {
   return (
     <div role="status">
       {trouble.value && (
@@ -58,6 +58,7 @@ function Warnings({ connection: { trouble, ageMillis, liars } }: { connection: C
         </p>
       )}
       {ageMillis.value !== undefined && <p class="notice">{ageWarning(ageMillis.value)}</p>}
+      {unknownVersion.value !== undefined && <p class="notice">{outdatedWarning(unknownVersion.value)}</p>}
       {liars.value.length > 0 && (
         <p class="notice bad">
           Answers from {liars.value.map(hostOf).join(", ")} failed their checks, and were thrown away. Please tell your

@@ -3,6 +3,7 @@ import {
   type AnyEntry,
   accountName,
   type Board,
+  type Governance,
   Malformed,
   type Mandate,
   type Motion,
@@ -130,6 +131,10 @@ export function operationWords(operation: Operation): string {
       return "Change a node's public address";
     case "attest":
       return "Say how much an archive holds";
+    case "withdrawApproval":
+      return `Withdraw the approval of proposal ${operation.proposal}`;
+    case "move":
+      return "Move a node";
     case "dismissSteward":
       return `Dismiss the steward ${accountName(operation.account)}`;
     case "setFrozen":
@@ -137,8 +142,41 @@ export function operationWords(operation: Operation): string {
   }
 }
 
+export function changeWords(change: Governance["proposals"][number]["change"]): string {
+  switch (change.kind) {
+    case "admit":
+      return `Admit node ${change.seat.id}, at ${change.seat.address}`;
+    case "remove":
+      return `Remove node ${change.seatId}`;
+    case "replace":
+      return `Give node ${change.seat.id} new keys, at ${change.seat.address}`;
+    case "issue":
+      return `Issue ${credits(change.amount)} to ${accountName(change.recipient)}`;
+    case "setFrozen":
+      return `${change.frozen ? "Freeze" : "Unfreeze"} ${accountName(change.account)}`;
+    case "setBudget":
+      return `Give co-op ${change.coop} a new budget, of weight ${figure(change.budget.weight)}`;
+    case "setArchive":
+      return change.address
+        ? `List ${change.address} as an archive, kept by ${accountName(change.account)}`
+        : `Strike the archive of ${accountName(change.account)} from the list`;
+    case "requireArchives":
+      return `Drop history only once ${counted(change.count, "archive")} hold it`;
+    case "releaseHistory":
+      return "Let nodes drop the history so far, even if no archive holds it";
+    case "upgrade":
+      return `Start version ${change.version} of the protocol, which stops the nodes that have not installed it`;
+  }
+}
+
+export const outdatedWarning = (version: bigint) =>
+  `The network has moved to version ${version}, which this page does not know. Reload it twice; if that does not help, ask its host to install the new release.`;
+
 export function entryWords(entry: AnyEntry): { who: string; what: string } {
-  if ("ruling" in entry) return { who: "The network", what: "Rule on nodes that lied" };
+  if ("ruling" in entry) {
+    const isRestart = entry.ruling.convicted.length + entry.ruling.suspended.length === 0;
+    return { who: "The network", what: isRestart ? "Start again after a rescue" : "Rule on nodes that lied" };
+  }
   if ("action" in entry)
     return { who: `Account ${accountName(entry.action.signer)}`, what: operationWords(entry.action.operation) };
   const { payer, run, recipient, amount } = entry.payment;

@@ -7,8 +7,12 @@ const MAX_SEATS = 2048;
 export const Seat = record({ id: varint, nodeKey: Key, blockKey: BlsKey, operatorKey: Key, address: text });
 export type Seat = Decoded<typeof Seat>;
 
+/** The newest version of the protocol that this library knows. */
+export const NEWEST_VERSION = 1n;
+
 export const Roster = record({
   epoch: varint,
+  version: varint,
   seats: where(
     list(Seat),
     (seats) => seats.length >= 1 && seats.length <= MAX_SEATS,

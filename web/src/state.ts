@@ -150,7 +150,7 @@ export type WholePost = Decoded<typeof Post> & { readonly number: bigint; readon
 export const Governance = record({
   roster: Roster,
   supply: varint,
-  operators: list(record({ seatId: varint, account: varint, publicAddress: text })),
+  operators: list(record({ seatId: varint, account: varint, publicAddress: text, movedTo: text })),
   proposalCount: varint,
   proposals: list(
     record({ number: varint, proposerSeatId: varint, time: varint, change: Change, approvers: list(varint) }),

@@ -7,6 +7,7 @@ import {
   Genesis,
   genesisHeader,
   Header,
+  NEWEST_VERSION,
   networkId,
   networkIdOfEncoded,
   type Roster,
@@ -47,6 +48,12 @@ export class Verifier {
 
   get knownRosters(): number {
     return this.#genesis ? this.#changes.length + 1 : 0;
+  }
+
+  /** The network's version of the protocol, if it has certified one that this library does not know. */
+  get unknownVersion(): bigint | undefined {
+    const version = this.#genesis && this.roster(BigInt(this.#changes.length)).version;
+    return version && version > NEWEST_VERSION ? version : undefined;
   }
 
   /** For `recall`. It first unpacks those of the newest roster's keys that have not signed yet. */

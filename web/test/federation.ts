@@ -38,7 +38,7 @@ export function rosterOf(epoch: bigint, ids: number[]): Roster {
     operatorKey: new SigningKey(labelledHash(`operator key ${id}`)).publicKey,
     address: `node${id}.example:9700`,
   }));
-  return { epoch, seats };
+  return { epoch, version: 1n, seats };
 }
 
 /** RFC 6962's recursive definition, where the library has the iterative check. */
@@ -104,6 +104,7 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     seatId: id,
     account: 3n + id,
     publicAddress: id ? "" : "https://a.example",
+    movedTo: id ? "" : "b.example:9700",
   }));
   const council = {
     proposalCount: 0n,

@@ -44,6 +44,8 @@ async function actions() {
     { kind: "enact", proposal: 1n, change: { kind: "issue", recipient: 9n, amount: 300n } },
     WAGES.batch(2),
     { kind: "setPublicAddress", address: "https://ledger.example.coop:8700" },
+    { kind: "withdrawApproval", proposal: 1n },
+    { kind: "move", address: "node.example.coop:9700" },
     { kind: "dismissSteward", account: 9n },
     { kind: "setFrozen", account: 9n, frozen: true },
     { kind: "addKey", newKey: await provePossession(KEY, 7n) },

@@ -34,11 +34,13 @@ export class Federation {
     // A copy, so that the whole run is of one build.
     for (const part of ['commons', 'dist']) cpSync(resolve(REPOSITORY, part), this.path('program', part), { recursive: true });
     writeFileSync(this.path('places.json'), JSON.stringify(places));
-    await this.#forEachCoop((id) => this.#init(id));
-    const descriptors = places.map((_, id) => `coop${id}/descriptor`);
-    const said = await this.#commons('coop', 'found', '--name', 'Outside', '--time', '2026-01-01T00:00:00Z', '--out', 'founded', ...descriptors);
-    this.network = said.match(/[0-9a-f]{64}/)[0];
-    await this.#forEachCoop((id) => this.#configure(id));
+    await this.#forEachCoop((id) => this.#init(id, '--share', 'shared'));
+    writeFileSync(this.path('shared/network.conf'), 'name = Outside\ntime = 2026-01-01T00:00:00Z\n');
+    await this.#forEachCoop(async (id) => {
+      this.network = (await this.#configure(id, 'found', 'shared')).match(/[0-9a-f]{64}/)[0];
+    });
+    cpSync(this.path('coop0/founded'), this.path('founded'), { recursive: true });
+    await this.#forEachCoop((id) => this.#configure(id, 'configure', 'founded', '--network', this.network));
   }
 
   get places() {
@@ -58,8 +60,8 @@ export class Federation {
   /** Gives the co-op a new node, with new keys and an empty disk. */
   async renew(id) {
     rmSync(this.path(`coop${id}/node`), { recursive: true });
-    await this.#init(id);
-    await this.#configure(id);
+    await this.#init(id, '--new-node-key');
+    await this.#configure(id, 'configure', 'founded', '--network', this.network, '--newcomer');
   }
 
   candidate(id) {
@@ -94,15 +96,15 @@ export class Federation {
     return [resolve(home, 'bin/java'), '-cp', this.path('program/dist/*'), `coop.tidewater.lab.${className}`];
   }
 
-  async #init(id) {
-    await this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`);
+  async #init(id, ...flags) {
+    await this.#commons('coop', 'init', '--id', id, '--address', this.places[id].peer, '--dir', `coop${id}`, ...flags);
     this.#candidates[id] = candidateIn(this.path(`coop${id}`));
   }
 
-  #configure(id) {
+  #configure(id, ...words) {
     const { api } = this.places[id];
     const listen = api.startsWith('127.') ? api : api.replace(/.*:/, '0.0.0.0:');
-    return this.#commons('coop', 'configure', 'founded', '--network', this.network, '--api', listen, '--dir', `coop${id}`);
+    return this.#commons('coop', ...words, '--api', listen, '--dir', `coop${id}`);
   }
 
   async #forEachCoop(step) {

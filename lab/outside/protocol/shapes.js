@@ -11,7 +11,7 @@ function oneOf(r, shapes) {
 }
 
 const seat = (r) => ({ id: r.varint(), nodeKey: r.hex(), blockKey: r.hex(96), operatorKey: r.hex(), address: r.text() });
-const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), seats: r.list(seat) }));
+const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), version: r.varint(), seats: r.list(seat) }));
 const candidate = (r) => ({ seat: seat(r), possession: r.hex(48) });
 
 export const genesis = (r) =>
@@ -33,6 +33,7 @@ const change = (r) =>
     4: () => ({ kind: 'issue', recipient: r.varint(), amount: r.varint() }),
     5: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     6: () => ({ kind: 'setBudget', coop: r.varint(), budget: budget(r) }),
+    30: () => ({ kind: 'upgrade', version: r.varint(), deadline: r.varint() }),
     20: () => ({ kind: 'setArchive', account: r.varint(), address: r.text() }),
     21: () => ({ kind: 'requireArchives', count: r.varint() }),
     22: () => ({ kind: 'releaseHistory' }),
@@ -76,6 +77,8 @@ const operation = (r) =>
     15: () => ({ kind: 'dismissSteward', account: r.varint() }),
     16: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     40: () => ({ kind: 'attest', ...reach(r) }),
+    50: () => ({ kind: 'withdrawApproval', proposal: r.varint() }),
+    51: () => ({ kind: 'move', address: r.text() }),
     17: () => ({
       kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
       rows: r.list(() => ({ recipient: r.varint(), amount: r.varint() })),
@@ -164,7 +167,7 @@ export const records = {
   governance: (r) => ({
     seats: roster(r).seats.map(({ id, nodeKey }) => ({ id, nodeKey })),
     supply: r.varint(),
-    operators: r.list(() => ({ seatId: r.varint(), account: r.varint(), publicAddress: r.text() })),
+    operators: r.list(() => ({ seatId: r.varint(), account: r.varint(), publicAddress: r.text(), movedTo: r.text() })),
     proposalCount: r.varint(),
     proposals: r.list(() => ({ number: r.varint(), proposer: r.varint(), time: r.varint(), change: change(r).kind, approvers: r.list(number) })),
     convictions: r.list(() => ({ seatId: r.varint(), nodeKey: r.hex(), height: r.varint(), time: r.varint() })),
@@ -194,7 +197,7 @@ const reply = (r) =>
     5: () => ({ kind: 'blocks', blocks: r.list(() => ({ ...certified(r), body: r.bytes() })) }),
     6: () => ({
       kind: 'status', network: r.hex(), nodeId: r.varint(), phase: PHASES[r.varint()], reason: r.text(), peers: r.varint(),
-      round: r.varint(), eventsHeld: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
+      round: r.varint(), eventsHeld: r.varint(), newestVersion: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
     }),
   });
 

@@ -2,7 +2,7 @@ import { useSignal } from "@preact/signals";
 import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useEvery } from "../parts.tsx";
-import { counted, figure, hostOf, when } from "../words.ts";
+import { changeWords, counted, figure, hostOf, when } from "../words.ts";
 import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
 
 const REFRESH_MILLIS = 1_000;
@@ -10,6 +10,7 @@ const REFRESH_MILLIS = 1_000;
 const WATCHED_MILLIS = 60_000;
 const SAMPLES_AVERAGED = 10;
 const LAGGING_ROUNDS = 5;
+const PROPOSAL_LIFE_MILLIS = 30n * 86_400_000n;
 
 interface Sample {
   readonly node: string;
@@ -52,6 +53,7 @@ export function Network({ connection }: { connection: Connection }) {
   return (
     <>
       <Figures oldest={oldest} newest={newest} />
+      <Proposals governance={governance} now={newest.reading.time} />
       <Card title="The graph">
         <p>
           Each dot is one node telling the others what it has heard. From these alone, every node works out the same
@@ -132,6 +134,29 @@ function Seats({ graph, onChoose }: { graph: GraphJson; onChoose: (id: number) =
         </li>
       ))}
     </ul>
+  );
+}
+
+function Proposals({ governance: { proposals, roster }, now }: { governance: Governance; now: bigint }) {
+  const open = proposals.filter(({ time }) => now <= time + PROPOSAL_LIFE_MILLIS);
+  if (open.length === 0) return null;
+  const seats = roster.seats.length;
+  return (
+    <Card title="Open proposals">
+      <ul>
+        {open.map(({ number, proposerSeatId, time, change, approvers }) => {
+          const isEarly = change.kind === "upgrade" && now < change.deadline;
+          const needed = isEarly ? Math.ceil((9 * seats) / 10) : supermajority(seats);
+          return (
+            <li key={number}>
+              <strong>{changeWords(change)}.</strong> Proposal {String(number)}, by co-op {String(proposerSeatId)}, has{" "}
+              {approvers.length} of the {needed} approvals that it needs
+              {isEarly && ` before ${when(change.deadline)}`}. It lapses on {when(time + PROPOSAL_LIFE_MILLIS)}.
+            </li>
+          );
+        })}
+      </ul>
+    </Card>
   );
 }
 

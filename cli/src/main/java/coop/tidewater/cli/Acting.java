@@ -13,6 +13,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -33,6 +34,14 @@ final class Acting {
 
     Wallet wallet() {
         return sending.online().home().wallet();
+    }
+
+    Home home() {
+        return sending.online().home();
+    }
+
+    Wallet.Key key() {
+        return wallet().key(signer);
     }
 
     long signersAccount() {
@@ -62,6 +71,20 @@ final class Acting {
                 return Optional.empty();
             }
             return Optional.of(sending.send(session, action));
+        }
+    }
+
+    /** A second action, if one is needed, which another may have done first. Its receipt is saved in the usual place. */
+    void followUp(Function<Session, Optional<Operation>> operation) throws IOException {
+        try (Session session = sending.online().openToSign(Patience.STANDARD)) {
+            Optional<Operation> needed = operation.apply(session);
+            if (needed.isPresent()) {
+                Verdict verdict = sending.send(session, session.sign(key(), needed.get()), null)
+                        .verdict();
+                if (verdict != Verdict.DONE && verdict != Verdict.NO_SUCH_PROPOSAL) {
+                    throw new CommandException(verdict.reason());
+                }
+            }
         }
     }
 

@@ -50,7 +50,9 @@ final class DoctorCommand implements Task {
 
         var network = NetworkChecks.ask(config, genesis, home.wallet().endpoints(addressesToAsk(config)));
         check("clock", network::clock);
-        check("keys", () -> machine.keys(network.roster()));
+        check("keys", () -> machine.keys(network.roster(), network.newest().isPresent()));
+        check("version", network::version);
+        check("address", network::address);
         check("peers", network::peers);
         if (hasFailed) {
             throw new CommandException("something needs mending");

@@ -2,32 +2,26 @@ package coop.tidewater.cli;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
-import coop.tidewater.protocol.wire.Decoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +32,34 @@ import picocli.CommandLine.Parameters;
 final class FoundingCommands {
     private static final String OPERATOR = "operator";
     private static final String DESCRIPTOR = "descriptor";
+
+    /** Where the node listens. */
+    static final class Listening {
+        @Option(
+                names = "--api",
+                paramLabel = "HOST:PORT",
+                defaultValue = "0.0.0.0:8700",
+                description = "Where to serve clients (default: ${DEFAULT-VALUE}).")
+        private String api;
+
+        @Option(
+                names = "--listen",
+                paramLabel = "HOST:PORT",
+                description =
+                        "Where to take peers' calls (default: the port of your descriptor's address, or else 9700).")
+        private @Nullable String peers;
+
+        Address peers(Seat seat) {
+            if (peers != null) {
+                return Address.parse(peers);
+            }
+            return new Address(
+                    "0.0.0.0",
+                    seat.address().equals(Seat.NO_ADDRESS)
+                            ? 9700
+                            : Address.parse(seat.address()).port());
+        }
+    }
 
     @Command(
             name = "init",
@@ -54,98 +76,84 @@ final class FoundingCommands {
             @Option(
                             names = "--address",
                             required = true,
-                            paramLabel = "HOST:PORT",
-                            description = "Where other nodes reach yours.")
-                    String address)
+                            paramLabel = "HOST:PORT|none",
+                            description = "Where other nodes reach yours; none if it can only dial out.")
+                    String address,
+            @Option(
+                            names = "--share",
+                            paramLabel = "FOLDER",
+                            description = "The founders' shared folder, to put the descriptor in.")
+                    @Nullable
+                    Path shared,
+            @Option(
+                            names = "--new-node-key",
+                            description = "The node's key is gone, and you mean to have the others approve a new one.")
+                    boolean newNodeKey)
             throws IOException {
         require(id >= 0 && id <= Seat.MAX_ID, "--id is from 0 to " + Seat.MAX_ID);
-        Address reachedAt = Address.parse(address);
+        String reachedAt = new Operation.Move(address).address();
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
-        Files.createDirectories(node.path());
         if (!Files.exists(node.keyFile())) {
+            require(
+                    newNodeKey || !wallet.hasKey(OPERATOR),
+                    "there is an operator's key here, but no " + node.keyFile()
+                            + ". To move or restore a node, put that file back"
+                            + " and do not run this command. If it is gone for good, add --new-node-key");
+            Files.createDirectories(node.path());
             NodeKeys.generate().write(node.keyFile());
+            home.say("Made a new node key, " + node.keyFile() + ".");
         }
         NodeKeys keys = NodeKeys.read(node.keyFile());
         Wallet.Key operator = wallet.hasKey(OPERATOR) ? wallet.key(OPERATOR) : wallet.newKey(OPERATOR);
-        var candidate = new Candidate(
-                keys.seat(id, operator.secret().publicKey(), reachedAt),
-                keys.blockKey().provePossession());
+        var seat = new Seat(
+                id,
+                keys.nodeKey().publicKey(),
+                keys.blockKey().publicKey(),
+                operator.secret().publicKey(),
+                reachedAt);
+        var candidate = new Candidate(seat, keys.blockKey().provePossession());
         Path file = wallet.path().resolve(DESCRIPTOR);
-        HexFile.write(file, Words.of(candidate.seat()), candidate::encode);
-        home.say(file + " describes " + Words.of(candidate.seat()) + ". Hand over that file, and no other.");
+        HexFile.write(file, Words.of(seat), candidate::encode);
+        if (shared != null) {
+            Files.copy(file, Files.createDirectories(shared).resolve(id + SharedFolder.DESCRIPTOR_SUFFIX));
+        }
+        home.say(file + " describes " + Words.of(seat) + ". Hand over that file, and no other.");
     }
 
     @Command(
             name = "found",
-            description = "Assemble a genesis. The same options and descriptors give the same hash on every machine.")
+            description =
+                    "Make the genesis from the founders' shared folder, and configure your node for it. Every co-op gets the same hash.")
     void found(
             @Mixin Home home,
-            @Option(names = "--name", required = true, paramLabel = "NAME", description = "The network's name.")
-                    String name,
-            @Option(
-                            names = "--time",
-                            required = true,
-                            paramLabel = "TIME",
-                            description = "When it is founded, as in 2027-01-01T00:00:00Z.")
-                    Instant time,
-            @Option(
-                            names = "--out",
-                            required = true,
-                            paramLabel = "FOLDER",
-                            description = "A new folder for the genesis.")
-                    Path out,
-            @Option(
-                            names = "--members",
-                            split = ",",
-                            paramLabel = "ID=COUNT",
-                            description =
-                                    "Each co-op's membership, by which the budgets are divided (default: equally).")
-                    @Nullable
-                    Map<Integer, Integer> members,
-            @Parameters(paramLabel = "DESCRIPTOR", arity = "4..*", description = "One from each co-op.")
-                    List<Path> descriptors)
+            @Parameters(paramLabel = "FOLDER", description = "The shared folder: see docs/OPERATING.md.") Path path,
+            @Mixin Listening listening)
             throws IOException {
+        var shared = new SharedFolder(path);
+        Seat own = ownSeat(home.wallet());
+        Roster roster = shared.roster();
+        require(roster.seats().contains(own), "your descriptor is not among those in " + path);
+        var folder = new NetworkFolder(home.wallet().path().resolve("founded"));
         require(
-                !time.isAfter(Instant.now()) && !time.isBefore(Instant.EPOCH),
-                "--time must be in the past, and after 1970");
-        Roster roster = rosterOf(descriptors);
-        require(
-                members == null
-                        || (members.size() == roster.size()
-                                && roster.seats().stream().allMatch(seat -> members.getOrDefault(seat.id(), 0) > 0)),
-                "--members must give a count of at least 1 for each descriptor's id, and for no other");
-        var folder = new NetworkFolder(Files.createDirectory(out));
-        try (Founding founding = Founding.inFolder(folder.foundingState(), time.toEpochMilli())) {
-            if (members != null) {
-                members.forEach(founding::weigh);
-            }
-            Genesis genesis = founding.finish(name, roster, Genesis.Discipline.STANDARD);
-            Files.write(folder.genesisFile(), genesis.bytes());
-            roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
-            home.say("The genesis hash is " + genesis.hash());
-        }
+                !Files.exists(folder.genesisFile()),
+                folder.path() + " already holds a genesis. If your node has never run, remove it and "
+                        + nodeIn(home.wallet()).data());
+        Genesis genesis = shared.found(roster, folder, home::say);
+        nodeIn(home.wallet()).declareNew(genesis.hash(), own.id());
+        Files.write(folder.genesisFile(), genesis.bytes());
+        home.say("The genesis hash is " + genesis.hash());
+        configure(home, folder, genesis, own, listening);
     }
 
-    private static Roster rosterOf(List<Path> descriptors) throws IOException {
-        var seats = new ArrayList<Seat>();
-        var seen = new HashSet<Object>();
-        for (Path file : descriptors) {
-            Seat seat = readDescriptor(file).seat();
-            if (!Stream.of(seat.id(), seat.nodeKey(), seat.blockKey(), seat.operatorKey(), seat.address())
-                    .allMatch(seen::add)) {
-                throw new CommandException(file + " has the same id, key or address as an earlier descriptor");
-            }
-            seats.add(seat);
-        }
-        seats.sort(Comparator.comparingInt(Seat::id));
-        return new Roster(0, seats);
-    }
-
-    @Command(name = "configure", description = "Write your node's configuration for a genesis.")
+    @Command(
+            name = "configure",
+            description = "Write your node's configuration, for a network that others have founded.")
     void configure(
             @Mixin Home home,
-            @Parameters(paramLabel = "FOLDER", description = "What 'coop found' made. The node goes on reading it.")
+            @Parameters(
+                            paramLabel = "FOLDER",
+                            description = "A copy of a founder's founded/. The node goes on reading it.")
                     Path founded,
             @Option(
                             names = "--network",
@@ -153,30 +161,50 @@ final class FoundingCommands {
                             paramLabel = "HASH",
                             description = "The genesis hash that the co-ops agree on.")
                     String network,
+            @Mixin Listening listening,
             @Option(
-                            names = "--api",
-                            paramLabel = "HOST:PORT",
-                            defaultValue = "0.0.0.0:8700",
-                            description = "Where to serve clients (default: ${DEFAULT-VALUE}).")
-                    String api)
+                            names = "--newcomer",
+                            description =
+                                    "Your node joins with keys that have never run. Never say so after losing a disk.")
+                    boolean newcomer)
             throws IOException {
         var folder = new NetworkFolder(founded);
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.genesisFile()));
         require(
                 genesis.hash().equals(Hash.fromHex(network)),
                 "the genesis in " + founded + " has the hash " + genesis.hash());
-        Seat seat = readDescriptor(home.wallet().path().resolve(DESCRIPTOR)).seat();
-        NodeFolder node = nodeIn(home.wallet());
-        Address apiAddress = Address.parse(api);
-        var listen = new Address("0.0.0.0", Address.parse(seat.address()).port());
-        node.configure(seat.id(), folder.genesisFile(), folder.foundingState(), apiAddress, listen, Map.of());
+        Seat own = ownSeat(home.wallet());
+        if (newcomer) {
+            require(
+                    genesis.roster().seats().stream()
+                            .noneMatch(first -> first.nodeKey().equals(own.nodeKey())),
+                    "your node's key is in the genesis, so it is no newcomer");
+            nodeIn(home.wallet()).declareNew(genesis.hash(), own.id());
+        }
+        configure(home, folder, genesis, own, listening);
+    }
+
+    /** The other commands then ask the co-op's own node, unless they have been told of others. */
+    private static void configure(Home home, NetworkFolder folder, Genesis genesis, Seat own, Listening listening)
+            throws IOException {
+        Wallet wallet = home.wallet();
+        NodeFolder node = nodeIn(wallet);
+        node.configure(
+                own.id(),
+                folder.genesisFile(),
+                folder.foundingState(),
+                Address.parse(listening.api),
+                listening.peers(own),
+                Map.of());
+        if (!Files.exists(wallet.networkFile()) || !wallet.network().id().equals(genesis.hash())) {
+            wallet.save(Wallet.Network.plain(
+                    genesis.hash(), List.of(Address.parse(listening.api.replace("0.0.0.0", "127.0.0.1")))));
+        }
         home.say("Start your node with: commons node " + node.configFile());
     }
 
-    static Candidate readDescriptor(Path file) throws IOException {
-        Candidate candidate = HexFile.read(file, "a descriptor", bytes -> Decoder.whole(bytes, Candidate::decode));
-        require(candidate.possessesItsBlockKey(), file + " does not prove that its co-op holds its block key");
-        return candidate;
+    private static Seat ownSeat(Wallet wallet) throws IOException {
+        return SharedFolder.readDescriptor(wallet.path().resolve(DESCRIPTOR)).seat();
     }
 
     private static NodeFolder nodeIn(Wallet wallet) {

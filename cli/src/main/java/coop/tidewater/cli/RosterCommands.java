@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
@@ -7,6 +10,7 @@ import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
@@ -15,6 +19,9 @@ import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
@@ -35,17 +42,19 @@ final class RosterCommands {
         try (Session session = online.open()) {
             Governance governance = session.governance();
             Roster roster = governance.roster();
-            home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes. There are "
-                    + Words.credits(governance.supply()) + ". (Proved at " + session.asOf() + ".)");
-            roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
+            home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
+                    + " of the protocol. There are " + Words.credits(governance.supply()) + ". (Proved at "
+                    + session.asOf() + ".)");
+            roster.seats()
+                    .forEach(seat -> home.say("  " + Words.of(seat)
+                            + (governance.addressOf(seat).equals(seat.address())
+                                    ? ""
+                                    : ", moved to " + governance.addressOf(seat))));
             governance
                     .publicOperators()
                     .forEach(operator ->
                             home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
-            for (Proposal proposal : governance.proposals()) {
-                home.say("Proposal " + proposal.number() + ", to " + Words.of(proposal.change()) + ", is approved by "
-                        + proposal.approvers() + " and needs " + roster.supermajority() + " approvals.");
-            }
+            new Agenda(session, governance).lines().forEach(home::say);
             governance
                     .convictions()
                     .forEach(conviction -> home.say(
@@ -81,12 +90,12 @@ final class RosterCommands {
 
     @Command(name = "admit", description = "Propose to seat a new node, or one that has left.")
     void admit(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
-        acting.perform(new Operation.Propose(new Change.Admit(FoundingCommands.readDescriptor(descriptor))));
+        acting.perform(new Operation.Propose(new Change.Admit(SharedFolder.readDescriptor(descriptor))));
     }
 
-    @Command(name = "replace", description = "Propose new keys or a new address for a seated node.")
+    @Command(name = "replace", description = "Propose new keys for a seated node.")
     void replace(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
-        acting.perform(new Operation.Propose(new Change.Replace(FoundingCommands.readDescriptor(descriptor))));
+        acting.perform(new Operation.Propose(new Change.Replace(SharedFolder.readDescriptor(descriptor))));
     }
 
     @Command(name = "remove", description = "Propose to remove a node.")
@@ -112,9 +121,90 @@ final class RosterCommands {
                         session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
     }
 
-    @Command(name = "approve", description = "Approve a proposal that you have read with 'roster show'.")
+    @Command(
+            name = "upgrade",
+            description = "Propose to start a newer version of the protocol, which your own node already speaks.")
+    void upgrade(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "VERSION") int version,
+            @Option(
+                            names = "--grace-days",
+                            paramLabel = "DAYS",
+                            defaultValue = "14",
+                            description =
+                                    "For so long it takes nine tenths of the operators, and then two thirds (default: ${DEFAULT-VALUE}).")
+                    int days)
+            throws IOException {
+        long graceMillis = Duration.ofDays(days).toMillis();
+        require(
+                days >= 0 && graceMillis < Proposal.LIFETIME_MILLIS,
+                "--grace-days is from 0 to 29, since a proposal lapses");
+        acting.perform(session -> {
+            int running = session.governance().roster().version();
+            require(version > running, "the network already runs version " + running);
+            requireOwnNodeSpeaks(version, session, acting);
+            return new Operation.Propose(
+                    new Change.Upgrade(version, session.client().clock().newestBlockMillis() + graceMillis));
+        });
+    }
+
+    @Command(
+            name = "approve",
+            description = "Approve a proposal that you have read in 'status'. The last approval carries it out.")
     void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        acting.perform(session -> new Operation.Approve(proposal, changeOf(session, proposal)));
+        Optional<Outcome> approved = acting.perform(session -> {
+            Change change = changeOf(session, proposal);
+            if (change instanceof Change.Upgrade upgrade) {
+                requireOwnNodeSpeaks(upgrade.version(), session, acting);
+            }
+            return new Operation.Approve(proposal, change);
+        });
+        if (approved.isPresent()) {
+            acting.followUp(session -> enactmentIfCarried(proposal, session, acting.home()));
+        }
+    }
+
+    /** An action of its own, so that one receipt proves what was done. The read reflects the approval, so the last one sees them all. */
+    private static Optional<Operation> enactmentIfCarried(long number, Session session, Home home) {
+        var agenda = new Agenda(session, session.governance());
+        Optional<Proposal> open = agenda.find(number);
+        open.filter(proposal -> !agenda.isCarried(proposal))
+                .map(agenda::standingOf)
+                .ifPresent(home::say);
+        return open.filter(agenda::isCarried).map(proposal -> new Operation.Enact(number, proposal.change()));
+    }
+
+    /** Only the node's word, and only against mistakes: an operator who approves is counted on. */
+    private static void requireOwnNodeSpeaks(int version, Session session, Acting acting) {
+        int seat = session.governance()
+                .seatOperatedBy(session.accountOf(acting.key()))
+                .orElse(-1);
+        boolean speaks = session.client().nodes().stream()
+                .map(node -> node.status()
+                        .orTimeout(LAG_SECONDS, TimeUnit.SECONDS)
+                        .thenApply(status ->
+                                status.node().id() == seat && status.node().newestVersion() >= version)
+                        .exceptionally(_ -> false))
+                .toList()
+                .stream()
+                .anyMatch(CompletableFuture::join);
+        require(
+                speaks,
+                "your own node does not say that it speaks version " + version
+                        + ". Install the new release first, or name your node with --node");
+    }
+
+    @Command(name = "withdraw", description = "Take back your approval of a proposal that is still open.")
+    void withdraw(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        acting.perform(new Operation.WithdrawApproval(proposal));
+    }
+
+    @Command(name = "move", description = "Say where other nodes now reach your own. It needs no approval.")
+    void move(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "HOST:PORT|none", description = "None if it can only dial out.") String address)
+            throws IOException {
+        acting.perform(new Operation.Move(address));
     }
 
     private static Change changeOf(Session session, long proposal) {
@@ -137,7 +227,7 @@ final class RosterCommands {
 
     @Command(
             name = "enact",
-            description = "Carry out a proposal that more than two thirds of the operators have approved.")
+            description = "Carry out a proposal that came to have enough approvals in another way, as by its deadline.")
     void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
         acting.perform(session -> new Operation.Enact(proposal, changeOf(session, proposal)));
     }

@@ -43,18 +43,25 @@ final class Sending {
      * may have passed the action on all the same.
      */
     Outcome send(Session session, Action action) throws IOException {
+        Outcome outcome = send(session, action, receiptFile);
+        if (!outcome.succeeded()) {
+            throw new CommandException(outcome.verdict().reason());
+        }
+        return outcome;
+    }
+
+    /** Gives whatever outcome the action has. */
+    Outcome send(Session session, Action action, @Nullable Path namedFile) throws IOException {
         Home home = online.home();
         try (var pending = PendingFile.keep(home.wallet(), action)) {
             Receipt receipt = await(session, action, pending);
             home.say(Words.of(action, receipt));
             Path file = Objects.requireNonNullElse(
-                    receiptFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
+                    namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
             WholeFile.write(file, session.client().fileOf(action, receipt).bytes());
             pending.settle();
             home.say("The receipt is verified, and saved in " + file);
-            if (!receipt.outcome().succeeded()) {
-                throw new CommandException(receipt.outcome().verdict().reason());
-            }
+
             return receipt.outcome();
         }
     }

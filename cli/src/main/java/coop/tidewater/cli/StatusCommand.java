@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description =
-                "Ask each node how it is, which is only their word, and show who uses what. Fails if none is serving.")
+                "Ask each node how it is, which is only their word, and show the open proposals and who uses what. Fails if none is serving.")
 final class StatusCommand implements Task {
     private static final int TIMEOUT_SECONDS = 3;
 
@@ -50,6 +50,7 @@ final class StatusCommand implements Task {
             if (asked.stream().noneMatch(report -> report.join().serving())) {
                 throw new CommandException("no node is serving");
             }
+            new Agenda(session, session.governance()).lines().forEach(online.home()::say);
             usage(new QuotaReport(session)).forEach(online.home()::say);
         }
     }

@@ -57,6 +57,8 @@ class DeploymentTest {
     @Test
     void theAlertsTheDashboardAndTheManualNameOnlyRealMetrics() throws IOException {
         network.succeeds("pay bob 1 --as alice");
+        network.succeeds("roster issue bob 1 --as operator0");
+        network.succeeds("balance bob --node " + network.config().api());
         get("/v1/receipts/" + Hash.ZERO); // A counter with labels is not shown until it has counted.
         Set<String> real = metricsIn(get("/metrics").replaceAll("(?m)^#.*", ""));
         for (String file : List.of("alerts.yml", "dashboard.json", "../docs/OPERATING.md")) {
@@ -155,20 +157,26 @@ class DeploymentTest {
         String doctor = "doctor " + network.files.configFile();
         network.succeeds("pay bob 1 --as alice");
         assertThat(network.succeeds(doctor))
-                .contains("the node is running", "they hold seat 0", "the newest block", "3 of 3 take calls");
+                .contains(
+                        "the node is running",
+                        "they hold seat 0",
+                        "the newest block",
+                        "3 of 3 take calls",
+                        "can lose 1 more",
+                        network.config().listen().port() + " answers");
 
         Files.writeString(network.files.configFile(), "clock-offset-millis = -600000\n", StandardOpenOption.APPEND);
         assertThat(network.succeeds(doctor)).contains("behind the newest block; turn on NTP");
 
         network.close();
         Files.setPosixFilePermissions(network.files.keyFile(), PosixFilePermissions.fromString("rw-r--r--"));
-        Files.writeString(network.config().dataFolder().resolve("rules"), "1\n");
+        Files.writeString(network.config().dataFolder().resolve("version"), "99\n");
         try (var _ = new ServerSocket(network.config().listen().port())) {
             assertThat(network.fails(doctor))
                     .contains(
                             "cannot listen on " + network.config().listen(),
                             "chmod 600",
-                            "other ordering rules",
+                            "Install a release",
                             "no node answered",
                             "0 of 3 take calls");
         }

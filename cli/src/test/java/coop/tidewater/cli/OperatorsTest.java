@@ -55,6 +55,7 @@ class OperatorsTest {
         assertThat(terminal.run("coop0", "roster remove 3 --as operator").output())
                 .contains("NOT done");
 
+        thinkBetterOfAProposal();
         spendABudgetAndVoteForMore();
         admitTwoBeforeEitherRuns();
         changeKeyAndAddress();
@@ -78,7 +79,20 @@ class OperatorsTest {
         assertThat(succeeds("stranger", "verify @old --network " + network)).contains("pays 25 credits", "of 4 nodes");
         assertThat(succeeds("stranger", "verify @new --network " + network)).contains("pays 2 credits");
         succeeds("stranger", "connect " + network + " " + api(5));
-        assertThat(succeeds("stranger", "roster show")).contains("Epoch 6 has 4 nodes", "1,000 credits");
+        assertThat(succeeds("stranger", "roster show")).contains("Epoch 5 has 4 nodes", "1,000 credits");
+    }
+
+    private void thinkBetterOfAProposal() {
+        succeeds("coop0", "roster issue bob 7 --as operator");
+        assertThat(succeeds("coop1", "roster approve 1 --as operator")).contains("2 of the 3 approvals");
+        succeeds("coop1", "roster withdraw 1 --as operator");
+        assertThat(succeeds("coop1", "status"))
+                .contains("Proposal 1, by co-op 0, is to issue 7 credits", "1,000 credits now", "1 of the 3");
+        succeeds("coop0", "roster withdraw 1 --as operator");
+        assertThat(succeeds("coop0", "status")).doesNotContain("Proposal");
+        assertThat(terminal.fails("coop0", "roster upgrade 99 --as operator"))
+                .contains("Install the new release first");
+        proposals++;
     }
 
     private void spendABudgetAndVoteForMore() {
@@ -94,14 +108,16 @@ class OperatorsTest {
         assertThat(succeeds("coop0", "status --account steward")).contains("of co-op 0, uses memory 0 bytes");
     }
 
-    private void found() {
+    private void found() throws IOException {
         for (int id = 0; id < 4; id++) {
-            describe(id, id);
+            describe(id, " --share @shared");
         }
-        String said = succeeds(
-                "coop0",
-                "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out @founded --members 0=700,1=100,2=100,3=100"
-                        + " @coop0/descriptor @coop1/descriptor @coop2/descriptor @coop3/descriptor");
+        Files.writeString(folder.resolve("shared/network.conf"), "name = Tidewater\ntime = 2026-01-01T00:00:00Z\n");
+        Files.writeString(folder.resolve("shared/coops.csv"), "coop,members\n0,700\n1,100\n2,100\n3,100\n");
+        String said = "";
+        for (int id = 0; id < 4; id++) {
+            said = succeeds("coop" + id, "coop found @shared --api " + api(id));
+        }
         network = Pattern.compile("\\p{XDigit}{64}")
                 .matcher(said)
                 .results()
@@ -109,36 +125,41 @@ class OperatorsTest {
                 .getLast()
                 .group();
         for (int id = 0; id < 4; id++) {
-            configure(id, "");
+            connect(id);
             start(id);
         }
     }
 
     /** Four nodes of six cannot move, so the newcomers cannot wait for the others to move without them. */
     private void admitTwoBeforeEitherRuns() {
-        describe(4, 4);
-        describe(5, 5);
+        describe(4, "");
+        describe(5, "");
         enact("admit @coop4/descriptor", 0, 1, 2);
         enact("admit @coop5/descriptor", 0, 1, 2, 3);
         for (int id : List.of(4, 5)) {
-            configure(id, "");
+            succeeds(
+                    "coop" + id, "coop configure @coop0/founded --newcomer --network " + network + " --api " + api(id));
+            connect(id);
             start(id);
         }
     }
 
-    /** One node takes up its change after it is enacted, and the other before. */
     private void changeKeyAndAddress() throws IOException {
         Files.delete(nodeOf(2).keyFile());
-        describe(2, 2);
+        assertThat(terminal.fails("coop2", "coop init --id 2 --address none")).contains("put that file back");
+        describe(2, " --new-node-key");
         enact("replace @coop2/descriptor", 0, 1, 2, 3, 4);
         stop(2);
         start(2);
 
         stop(3);
-        describe(3, SPARE_ADDRESS);
-        configure(3, "");
+        Address moved = ports.peers().get(SPARE_ADDRESS);
+        succeeds(
+                "coop3",
+                "coop configure @coop3/founded --network " + network + " --api " + api(3) + " --listen " + moved);
         start(3);
-        enact("replace @coop3/descriptor", 5, 4, 3, 2, 1);
+        succeeds("coop3", "roster move " + moved + " --as operator --timeout 120");
+        assertThat(succeeds("coop3", "doctor " + nodeOf(3).configFile())).contains(moved + " answers");
     }
 
     private void removeTwoFounders() throws IOException, InterruptedException {
@@ -178,17 +199,18 @@ class OperatorsTest {
         for (int approver : approvers) {
             succeeds("coop" + approver, "roster approve " + proposals + asOperator);
         }
-        succeeds("coop" + proposer, "roster enact " + proposals++ + asOperator);
+        proposals++;
+        assertThat(succeeds("coop" + approvers[approvers.length - 1], "roster show"))
+                .doesNotContain("Proposal");
     }
 
-    private void describe(int id, int address) {
+    private void describe(int id, String flags) {
         succeeds(
                 "coop" + id,
-                "coop init --id " + id + " --address " + ports.peers().get(address));
+                "coop init --id " + id + " --address " + ports.peers().get(id) + flags);
     }
 
-    private void configure(int id, String flag) {
-        succeeds("coop" + id, "coop configure @founded --network " + network + " --api " + api(id) + flag);
+    private void connect(int id) {
         String everyNode =
                 ports.api().stream().limit(SPARE_ADDRESS).map(Address::toString).collect(Collectors.joining(" "));
         succeeds("coop" + id, "connect " + network + " " + everyNode);

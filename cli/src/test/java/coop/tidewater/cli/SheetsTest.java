@@ -160,7 +160,6 @@ class SheetsTest {
         network.succeeds("roster issue alice 99000 --as operator0");
         network.succeeds("roster approve 0 --as operator1");
         network.succeeds("roster approve 0 --as operator2");
-        network.succeeds("roster enact 0 --as operator0");
         write("big.csv", "account,credits\n" + "1-95,1\n".repeat(rows));
 
         killOnceReceiptsExceed(1);
@@ -238,7 +237,6 @@ class SheetsTest {
         network.fails("roster enact 0 --as operator0");
         network.succeeds("roster approve 0 --as operator1");
         network.succeeds("roster approve 0 --as operator2");
-        network.succeeds("roster enact 0 --as operator0");
         network.succeeds("pay bob 30 --as dana");
 
         assertThat(changesOf("dana")).containsExactly("-30", "500");

@@ -169,7 +169,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
                 receive(Frame.decode(in, anchor));
             }
         } catch (MalformedException e) {
-            drop(Code.FORGED, e.getMessage());
+            drop(Code.FORGED, verifier.upgradeAdvice().orElse(e.getMessage()));
         } catch (LedgerException e) {
             drop(Code.FORGED, e.problem().detail());
         }

@@ -1,6 +1,7 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -46,6 +47,14 @@ public final class Verifier {
     /** How many epochs' rosters it holds, which a node is told so that it sends only the others. */
     public int rosterCount() {
         return genesis == null ? 0 : 1 + changes.size();
+    }
+
+    /**
+     * What to install, if the network has certified a version of the protocol that this library does not know. It goes on as
+     * before, and may meet what it cannot read.
+     */
+    public Optional<String> upgradeAdvice() {
+        return roster(changes.size()).flatMap(newest -> Version.adviceFor(newest.version()));
     }
 
     /** @throws LedgerException if it is not the genesis of this network */

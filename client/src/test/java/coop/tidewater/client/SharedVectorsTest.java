@@ -150,6 +150,8 @@ class SharedVectorsTest {
             case "approve" -> new Operation.Approve(1, new Change.SetFrozen(9, true));
             case "enact" -> new Operation.Enact(1, new Change.Issue(9, 300));
             case "setPublicAddress" -> new Operation.SetPublicAddress("https://ledger.example.coop:8700");
+            case "withdrawApproval" -> new Operation.WithdrawApproval(1);
+            case "move" -> new Operation.Move("node.example.coop:9700");
             case "dismissSteward" -> new Operation.DismissSteward(9);
             case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");

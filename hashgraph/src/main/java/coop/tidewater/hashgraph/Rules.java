@@ -13,9 +13,6 @@ import java.util.stream.IntStream;
  * @param decidesEarly whether a node counts votes before a witness has; it changes when a round is decided, never how
  */
 public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges, boolean decidesEarly) {
-    /** Goes up whenever the same graph could be ordered differently. */
-    public static final int VERSION = 3;
-
     public static final int MAX_STANDARD_DEPTH = 24;
 
     private static final int MIN_STANDARD_DEPTH = 8;

@@ -432,6 +432,44 @@ class MembershipTest {
         return proposal;
     }
 
+    @Test
+    void anUpgradeTakesNineTenthsUntilItsDeadlineAndASupermajorityAfterIt() {
+        long proposal = propose(new Change.Upgrade(2, town.nowMillis() + 1_000));
+        approve(proposal, 1, 2, 3, 4, 5);
+        assertThat(enact(proposal)).isEqualTo(Verdict.APPROVALS_LACKING);
+        town.pass(1_000);
+        verdict(operator(4), new Operation.WithdrawApproval(proposal));
+        verdict(operator(5), new Operation.WithdrawApproval(proposal));
+        assertThat(enact(proposal)).isEqualTo(Verdict.APPROVALS_LACKING);
+        approve(proposal, 5);
+
+        assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
+        assertThat(ledger.roster())
+                .isEqualTo(new Roster(1, 2, town.genesis.roster().seats()));
+    }
+
+    @Test
+    void aVersionOutlastsOtherChangesAndNeverGoesBack() {
+        for (Change change :
+                List.of(new Change.Upgrade(3, Long.MAX_VALUE), new Change.Upgrade(2, 0), new Change.Remove(6))) {
+            long proposal = propose(change);
+            approve(proposal, 1, 2, 3, 4, 5, 6);
+            assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
+        }
+        assertThat(ledger.roster().version()).isEqualTo(3);
+        assertThat(ledger.roster().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void anOperatorMovesOnlyItsOwnNodeAndEndsNoEpoch() {
+        assertThat(verdict(1, new Operation.Move("elsewhere:1"))).isEqualTo(Verdict.NOT_AN_OPERATOR);
+        assertThat(verdict(operator(2), new Operation.Move("elsewhere:1"))).isEqualTo(Verdict.DONE);
+
+        assertThat(ledger.roster()).isEqualTo(town.genesis.roster());
+        assertThat(ledger.roster().seats().stream().map(ledger.governance()::addressOf))
+                .startsWith("node0:1", "node1:1", "elsewhere:1");
+    }
+
     private Verdict enact(long proposal) {
         return verdict(operator(0), new Operation.Enact(proposal, proposed.get(proposal)));
     }

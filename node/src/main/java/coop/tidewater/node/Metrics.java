@@ -3,6 +3,7 @@ package coop.tidewater.node;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.net.PeerTraffic;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Progress;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -60,6 +61,12 @@ record Metrics(PrometheusRegistry registry) {
                 "commons_block_time_seconds",
                 "The newest certified block's time",
                 () -> ledger.certified().header().timeMillis() / 1e3);
+        gauge(
+                "commons_protocol_version",
+                "That the network runs",
+                () -> ledger.head().nextRoster().version());
+        gauge("commons_protocol_newest_version", "That this release speaks", Version::newest);
+        new ProposalMetrics(host.status().id(), ledger).register(registry);
         gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
     }

@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
@@ -21,6 +22,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.Clock;
@@ -98,6 +100,10 @@ public final class Node implements AutoCloseable {
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
         keep(threads);
+        var versions = new VersionGate(data, threads);
+        if (!versions.admits(roster)) {
+            throw new SetupException(threads.haltReason().orElseThrow());
+        }
         warmup.await();
 
         var registry = new PrometheusRegistry();
@@ -108,7 +114,7 @@ public final class Node implements AutoCloseable {
         Executor patient = threads.humblePool("intake-late", Math.max(1, cores / 2));
         // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
-        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, loop));
+        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, seat -> addressOf(seat, ledger), loop));
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),
                 mesh.traffic().sentBytes::sum,
@@ -128,8 +134,8 @@ public final class Node implements AutoCloseable {
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
         var notary = new KeySigner(keys);
-        var effects =
-                new RealEffects(mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, threads);
+        var effects = new RealEffects(
+                mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, versions, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
 
         long seed = new SecureRandom().nextLong();
@@ -157,6 +163,14 @@ public final class Node implements AutoCloseable {
         metrics.watch(spotChecker);
         mesh.start();
         loop.start(replica, mesh::flush);
+    }
+
+    private static String addressOf(Seat seat, Ledger ledger) {
+        try {
+            return ledger.governance().addressOf(seat);
+        } catch (NotHeldException noStateYet) {
+            return seat.address();
+        }
     }
 
     private void announce(Genesis genesis, Start start, NodeKeys keys) {

@@ -31,6 +31,7 @@ record RealEffects(
         Applier applier,
         KeySigner notary,
         ReplicaLoop loop,
+        VersionGate versions,
         Threads threads)
         implements Effects {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
@@ -97,7 +98,9 @@ record RealEffects(
 
     @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
-        applier.restore(snapshot, changes);
+        if (changes.isEmpty() || versions.admits(changes.getLast().next())) {
+            applier.restore(snapshot, changes);
+        }
     }
 
     @Override
@@ -112,8 +115,10 @@ record RealEffects(
 
     @Override
     public void enter(Roster roster) {
-        LOG.log(INFO, "entering " + roster);
-        mesh.follow(roster);
+        if (versions.admits(roster)) {
+            LOG.log(INFO, "entering " + roster + ", under version " + roster.version());
+            mesh.follow(roster);
+        }
     }
 
     @Override

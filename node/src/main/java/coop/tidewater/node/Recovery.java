@@ -44,6 +44,6 @@ record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskI
                     INFO,
                     "this node must let the others move ahead before it signs: its data folder is older than its last signature, or may be");
         }
-        return new Recovery(disk, log, events, isCurrent && !data.isDeclaredRestored());
+        return new Recovery(disk, log, events, isCurrent && data.isOriginal(log.ownNewest() != null));
     }
 }

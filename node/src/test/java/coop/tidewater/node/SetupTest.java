@@ -84,11 +84,9 @@ class SetupTest {
     }
 
     @Test
-    void aFolderWrittenUnderOtherRules() throws IOException {
-        Files.writeString(node.data().resolve("rules"), "1\n");
-        assertRefused("other ordering rules");
-        Files.delete(node.data().resolve("rules"));
-        assertRefused("other ordering rules");
+    void aFolderThatHasReachedALaterVersion() throws IOException {
+        Files.writeString(node.data().resolve("version"), "99\n");
+        assertRefused("Install a release", "protocol 99");
     }
 
     @Test
@@ -108,6 +106,21 @@ class SetupTest {
     void keysInsideTheDataFolder() throws IOException {
         Files.writeString(node.configFile(), Files.readString(node.configFile()).replace("node.key", "data/node.key"));
         assertRefused("outside the data folder");
+    }
+
+    @Test
+    void onlyAFoundedFolderOrOneWithAnOwnEventIsOriginal(@TempDir Path empty) throws IOException {
+        try (var data = DataFolder.open(empty, network.genesis.hash(), 0)) {
+            assertThat(data.isOriginal(false)).isFalse();
+        }
+        try (var data = DataFolder.open(node.data(), network.genesis.hash(), 0)) {
+            assertThat(data.isOriginal(false)).isTrue();
+            data.declareRestored();
+            assertThat(data.isOriginal(true)).isFalse();
+            data.ownEventIsDurable();
+            assertThat(data.isOriginal(true)).isTrue();
+            assertThat(data.isOriginal(false)).isFalse();
+        }
     }
 
     private Node start() {

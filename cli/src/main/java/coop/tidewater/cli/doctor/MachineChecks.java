@@ -47,15 +47,22 @@ public record MachineChecks(NodeConfig config) {
                 : Finding.warn("Corretto does not load here, so signatures will cost twice as much");
     }
 
-    public Finding keys(Roster roster) throws IOException {
+    public Finding keys(Roster roster, boolean isCurrent) throws IOException {
         NodeKeys keys = NodeKeys.read(config.keyFile());
         if (Files.getPosixFilePermissions(config.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
             return Finding.fail("everyone on this machine can read them: chmod 600 " + config.keyFile());
         }
         String seat = "seat " + config.id() + " in epoch " + roster.epoch();
-        return roster.seats().stream().anyMatch(held -> held.id() == config.id() && keys.holds(held))
-                ? Finding.ok("they hold " + seat)
-                : Finding.warn("they do not hold " + seat + "; no peer will answer until they are admitted");
+        int creator = roster.creatorOf(config.id());
+        if (creator < 0) {
+            return Finding.warn("there is no " + seat + "; no peer will answer until it is admitted");
+        }
+        if (keys.holds(roster.seat(creator))) {
+            return Finding.ok("they hold " + seat);
+        }
+        String text = "they are not those of " + seat + ", so no peer will answer. Put the seated "
+                + config.keyFile().getFileName() + " back, or have 'commons roster replace' approved";
+        return isCurrent ? Finding.fail(text) : Finding.warn(text);
     }
 
     public Finding data(Hash network) throws IOException {
@@ -67,7 +74,7 @@ public record MachineChecks(NodeConfig config) {
             return Finding.ok("in use; stop the node to have it checked");
         }
         DataFolder.open(folder, network, config.id()).close();
-        return Finding.ok("it is this node's, and under these ordering rules");
+        return Finding.ok("it is this node's, and this release speaks its version");
     }
 
     public Finding disk() throws IOException {

@@ -5,10 +5,14 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.net.Socket;
@@ -16,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -23,8 +28,10 @@ import java.util.stream.Gatherers;
  * What the doctor learns from other machines.
  *
  * @param newest empty if no node answered
+ * @param linked how many peers the node says that it has, if it is running
  */
-public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest) {
+public record NetworkChecks(
+        NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest, Optional<Integer> linked) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     /** The newest block is always a little old, so a clock may seem further ahead than behind. */
     private static final Duration MAX_AHEAD = Duration.ofSeconds(10);
@@ -38,7 +45,18 @@ public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join();
-            return new NetworkChecks(config, genesis, newest);
+            Optional<Integer> linked = client.nodes().stream()
+                    .map(node -> node.status()
+                            .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .thenApply(status -> Optional.of(status.node()))
+                            .exceptionally(_ -> Optional.empty()))
+                    .toList()
+                    .stream()
+                    .flatMap(asked -> asked.join().stream())
+                    .filter(node -> node.id() == config.id())
+                    .map(NodeStatus::peers)
+                    .findFirst();
+            return new NetworkChecks(config, genesis, newest, linked);
         }
     }
 
@@ -68,13 +86,49 @@ public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading
                 : Finding.ok(text);
     }
 
+    public Finding version() {
+        int running = roster().version();
+        return Version.adviceFor(running)
+                .map(Finding::fail)
+                .orElse(Finding.ok("the network runs version " + running
+                        + " of the protocol, and this release speaks up to " + Version.newest()));
+    }
+
+    private String addressOf(Seat seat) {
+        return newest.flatMap(Reading::value)
+                .map(governance -> governance.addressOf(seat))
+                .orElse(seat.address());
+    }
+
+    /** Tried from this machine, so a firewall further out may still be in the way. */
+    public Finding address() throws IOException {
+        int creator = roster().creatorOf(config.id());
+        String address = creator < 0 ? Seat.NO_ADDRESS : addressOf(roster().seat(creator));
+        if (address.equals(Seat.NO_ADDRESS)) {
+            return Finding.ok("it has none, and only dials out");
+        }
+        if (!DataFolder.isInUse(config.dataFolder())) {
+            return takesCalls(address)
+                    ? Finding.warn(
+                            "something else answers at " + address + ". Make sure that no other machine runs this node")
+                    : Finding.ok("peers will call " + address + "; start the node to have that checked");
+        }
+        return takesCalls(address)
+                ? Finding.ok(address + " answers")
+                : Finding.warn(
+                        address
+                                + " does not answer, so this node can only dial out. Open that port, or use 'commons roster move'");
+    }
+
+    /** A running node's links count, since a peer that only dials out takes no call. */
     public Finding peers() {
         Roster roster = roster();
         List<String> others = roster.seats().stream()
                 .filter(seat -> seat.id() != config.id())
                 .map(seat -> config.detours().containsKey(seat.id())
                         ? config.detours().get(seat.id()).toString()
-                        : seat.address())
+                        : addressOf(seat))
+                .filter(address -> !address.equals(Seat.NO_ADDRESS))
                 .toList();
         List<String> silent = others.stream()
                 .gather(Gatherers.mapConcurrent(
@@ -83,15 +137,18 @@ public record NetworkChecks(NodeConfig config, Genesis genesis, Optional<Reading
                 .flatMap(Optional::stream)
                 .toList();
         String text = (others.size() - silent.size()) + " of " + others.size() + " take calls";
-        if (silent.isEmpty()) {
-            return Finding.ok(text);
+        if (!silent.isEmpty()) {
+            text += silent.stream()
+                    .limit(MAX_NAMED_PEERS)
+                    .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
         }
-        text += silent.stream()
-                .limit(MAX_NAMED_PEERS)
-                .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
-        return roster.size() - silent.size() < Roster.supermajority(roster.size())
-                ? Finding.fail(text + ". That is too few to order anything")
-                : Finding.warn(text);
+        text += linked.map(count -> "; this node is linked to " + count).orElse("");
+        int spare = linked.orElse(others.size() - silent.size()) + 1 - roster.supermajority();
+        if (spare < 0) {
+            return Finding.fail(text + ". That is too few to order anything");
+        }
+        text += ". The network can lose " + spare + " more";
+        return spare > 0 && silent.isEmpty() ? Finding.ok(text) : Finding.warn(text);
     }
 
     private static boolean takesCalls(String address) {

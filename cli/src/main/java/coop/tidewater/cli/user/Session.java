@@ -126,6 +126,7 @@ public final class Session implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
+        client.verifier().upgradeAdvice().ifPresent(home::warn);
         wallet.update(network, POSITION, seen -> Math.max(seen, client.position()));
     }
 }

@@ -54,6 +54,7 @@ public final class Words {
                                 AccountName.of(payment.recipient()),
                                 payment.row() + 1,
                                 harmless(payment.run()));
+            case Ruling ruling when ruling.isRestart() -> "is restarted by its operators";
             case Ruling ruling -> "convicts the nodes " + ruling.convicted() + " and suspends " + ruling.suspended();
         };
     }
@@ -105,6 +106,9 @@ public final class Words {
                 address.isEmpty()
                         ? "withdraws its node's public address"
                         : "gives its node the public address " + address;
+            case Operation.Move(String address) ->
+                address.equals(Seat.NO_ADDRESS) ? "says that its node takes no calls" : "moves its node to " + address;
+            case Operation.WithdrawApproval(long proposal) -> "withdraws its approval of proposal " + proposal;
             case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
             case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };
@@ -115,6 +119,9 @@ public final class Words {
             case Change.Admit admit -> "admit " + of(admit.candidate().seat());
             case Change.Replace replace ->
                 "replace a seat by " + of(replace.candidate().seat());
+            case Change.Upgrade upgrade ->
+                "start version " + upgrade.version() + " of the protocol, with the deadline "
+                        + Words.time(upgrade.deadlineMillis());
             case Change.Remove remove -> "remove node " + remove.seat();
             case Change.SetBudget set -> "give co-op " + set.coop() + " " + of(set.budget());
             case Change.SetArchive(long account, String address) ->

@@ -54,6 +54,7 @@ final class LogThread {
                 writing.size() * Costs.LOG_APPEND,
                 false,
                 () -> processor.later(costs.syncMicros(machine.random()), () -> {
+                    writing.stream().filter(NodeLog.Entry::isOwn).forEach(own -> machine.requireNew(own.event()));
                     machine.log().write(writing);
                     machine.recordLastSigned();
                     machine.sendMonitor().synced(writing.size());

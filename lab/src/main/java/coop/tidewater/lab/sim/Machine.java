@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.NodeLedger;
@@ -198,6 +199,16 @@ final class Machine implements Clock {
         restoreBackup();
         lastSigned = Objects.requireNonNull(backup).lastSigned;
         wasRolledBack = true;
+    }
+
+    /** A real node would halt otherwise. */
+    void requireNew(Event own) {
+        if (isHonest
+                && lastSigned != null
+                && lastSigned.epoch() == own.epoch()
+                && own.slot().compareTo(lastSigned.slot()) <= 0) {
+            world.monitor().broken(Promise.P6, "node " + id + " signed " + own + " after " + lastSigned);
+        }
     }
 
     /** Follows a sync of the log. */

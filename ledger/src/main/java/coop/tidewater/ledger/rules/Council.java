@@ -55,8 +55,9 @@ final class Council {
         return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
     }
 
-    Outcome setPublicAddress(int seat, ActingAccount operator, String address) {
-        change(governance -> governance.withOperator(new Governance.Operator(seat, operator.number(), address)));
+    Outcome changeOperator(int seat, UnaryOperator<Governance.Operator> change) {
+        change(governance ->
+                governance.withOperator(change.apply(governance.operator(seat).orElseThrow())));
         return Outcome.DONE;
     }
 
@@ -88,6 +89,15 @@ final class Council {
         return Outcome.DONE;
     }
 
+    Outcome withdrawApproval(int seat, long number) {
+        if (find(number).isEmpty()) {
+            return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
+        }
+        keep(openProposals()
+                .map(proposal -> proposal.number() == number ? proposal.withoutApprovalOf(seat) : proposal));
+        return Outcome.DONE;
+    }
+
     Outcome enact(long number, Change change) {
         return Outcome.of(find(number)
                 .map(proposal -> proposal.change().equals(change) ? enact(proposal) : Verdict.PROPOSAL_DIFFERS)
@@ -96,7 +106,7 @@ final class Council {
 
     private Verdict enact(Proposal proposal) {
         // Approvals go when their operator does, so all of these are by the present operators.
-        if (proposal.approvers().size() < governance().roster().supermajority()) {
+        if (!proposal.isCarried(governance().roster(), timeMillis)) {
             return Verdict.APPROVALS_LACKING;
         }
         Verdict verdict = check(proposal.change());
@@ -112,6 +122,7 @@ final class Council {
             case Change.Admit(Candidate candidate) -> seat(candidate.seat());
             case Change.Replace(Candidate candidate) -> seat(candidate.seat());
             case Change.Remove(int seat) -> unseat(seat);
+            case Change.Upgrade upgrade -> upgradeTo(upgrade.version());
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
             case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
@@ -133,6 +144,7 @@ final class Council {
             case Change.Replace(Candidate candidate)
             when !isSeated(candidate.seat().id()) -> Verdict.NO_SUCH_SEAT;
             case Change.Replace(Candidate candidate) -> checkKeys(candidate.seat());
+            case Change.Upgrade _ -> Verdict.DONE;
             case Change.Remove(int seat) when !isSeated(seat) -> Verdict.NO_SUCH_SEAT;
             case Change.Remove remove -> size > Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
             case Change.Issue issue
@@ -182,6 +194,7 @@ final class Council {
             long account = meter.open(Account.member(seat.operatorKey(), seat.id(), 0));
             change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
         }
+        changeOperator(seat.id(), operator -> operator.withMovedTo(""));
         // An operator who was frozen while out of the roster could not vote otherwise.
         sanctions.setFrozen(governance().operatorAccount(seat.id()).orElseThrow(), false);
         setSeats(Stream.concat(seatsOtherThan(seat.id()), Stream.of(seat)));
@@ -194,16 +207,24 @@ final class Council {
 
     /** Its approvals lapse, and so do its proposals unless another operator has approved them. */
     private void forgetOperator(int seat) {
-        keep(openProposals()
-                .map(proposal -> proposal.withoutApprovalOf(seat))
-                .filter(proposal -> !proposal.approvers().isEmpty()));
+        keep(openProposals().map(proposal -> proposal.withoutApprovalOf(seat)));
+    }
+
+    /** A version never goes back. The rest of this block is still run under the old one: that of {@link #epochRoster}. */
+    private void upgradeTo(int version) {
+        if (version > governance().roster().version()) {
+            endEpoch(version, governance().roster().seats());
+        }
     }
 
     private void setSeats(Stream<Seat> seats) {
-        var next = new Roster(
-                epochRoster.epoch() + 1,
+        endEpoch(
+                governance().roster().version(),
                 seats.sorted(Comparator.comparingInt(Seat::id)).toList());
-        change(governance -> governance.withRoster(next));
+    }
+
+    void endEpoch(int version, List<Seat> seats) {
+        change(governance -> governance.withRoster(new Roster(epochRoster.epoch() + 1, version, seats)));
     }
 
     private Stream<Seat> seatsOtherThan(int id) {
@@ -215,7 +236,7 @@ final class Council {
     }
 
     private Stream<Proposal> openProposals() {
-        return governance().proposals().stream().filter(proposal -> proposal.isOpenAt(timeMillis));
+        return governance().proposalsOpenAt(timeMillis).stream();
     }
 
     private Optional<Proposal> find(long number) {
@@ -227,6 +248,7 @@ final class Council {
     }
 
     private void keep(Stream<Proposal> proposals) {
-        change(governance -> governance.withProposals(proposals.toList()));
+        change(governance -> governance.withProposals(
+                proposals.filter(proposal -> !proposal.approvers().isEmpty()).toList()));
     }
 }

@@ -129,7 +129,13 @@ public final class LedgerRules {
             case Operation.Enact(long proposal, Change change) ->
                 council.asOperator(signer, seat -> council.enact(proposal, change));
             case Operation.SetPublicAddress(String address) ->
-                council.asOperator(signer, seat -> council.setPublicAddress(seat, signer, address));
+                council.asOperator(
+                        signer, seat -> council.changeOperator(seat, operator -> operator.withPublicAddress(address)));
+            case Operation.Move(String address) ->
+                council.asOperator(
+                        signer, seat -> council.changeOperator(seat, operator -> operator.withMovedTo(address)));
+            case Operation.WithdrawApproval(long proposal) ->
+                council.asOperator(signer, seat -> council.withdrawApproval(seat, proposal));
             case Operation.DismissSteward(long account) ->
                 council.asOperator(signer, seat -> Outcome.of(sanctions.dismiss(seat, account)));
             case Operation.SetFrozen(long account, boolean frozen) ->

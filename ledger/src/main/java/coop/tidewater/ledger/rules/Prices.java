@@ -122,6 +122,7 @@ public final class Prices {
                     Operation.Propose _,
                     Operation.Approve _,
                     Operation.Enact _,
+                    Operation.WithdrawApproval _,
                     Operation.Attest _,
                     Operation.DismissSteward _,
                     Operation.SetFrozen _ -> true;

@@ -117,6 +117,7 @@ final class Json {
                 .put("round", node.round())
                 .put("peers", node.peers())
                 .put("eventsHeld", node.eventsHeld())
+                .put("newestVersion", node.newestVersion())
                 .put("pendingActions", status.pendingActions());
     }
 

@@ -37,7 +37,10 @@ final class JsonRecords {
             case WholePost post -> post(post);
             case Governance governance -> governance(governance);
             case Roster roster ->
-                Json.object().put("epoch", roster.epoch()).set("seats", Json.array(roster.seats(), JsonRecords::seat));
+                Json.object()
+                        .put("epoch", roster.epoch())
+                        .put("version", roster.version())
+                        .set("seats", Json.array(roster.seats(), JsonRecords::seat));
             default -> throw new IllegalArgumentException("there is no JSON for " + value.getClass());
         };
     }
@@ -174,6 +177,8 @@ final class JsonRecords {
                 Json.object().set("admit", seat(admit.candidate().seat()));
             case Change.Replace replace ->
                 Json.object().set("replace", seat(replace.candidate().seat()));
+            case Change.Upgrade upgrade ->
+                Json.object().put("version", upgrade.version()).put("deadline", Json.time(upgrade.deadlineMillis()));
             case Change.Remove remove -> Json.object().put("remove", remove.seat());
             case Change.SetArchive set ->
                 Json.object().put("account", AccountName.of(set.account())).put("address", set.address());

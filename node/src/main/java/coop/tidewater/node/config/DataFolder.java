@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,7 +23,8 @@ public final class DataFolder implements Closeable {
     private static final String LOCK = "lock";
     private static final String OWNER = "owner";
     private static final String EVENTS = "events";
-    private static final String RULES = "rules";
+    private static final String VERSION = "version";
+    private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
 
@@ -83,7 +84,6 @@ public final class DataFolder implements Closeable {
 
     private void claim(String owner) throws IOException {
         if (!isClaimed(folder)) {
-            write(RULES, Rules.VERSION + "\n");
             write(OWNER, owner + "\n");
             FolderDisk.syncFolder(folder.resolve(".."));
         }
@@ -96,10 +96,22 @@ public final class DataFolder implements Closeable {
         if (!found.equals(owner)) {
             throw new SetupException("the data folder " + folder + " belongs to " + found + ", not to " + owner);
         }
-        // A restart derives the newest blocks again, and under other rules they could differ from the signed ones.
-        if (!has(RULES) || !read(RULES).equals(String.valueOf(Rules.VERSION))) {
-            throw new SetupException("the data folder " + folder
-                    + " was written under other ordering rules: run the release that wrote it");
+        // An older release would run the newest blocks differently, and take the ledger for damaged.
+        Version.adviceFor(version()).ifPresent(advice -> {
+            throw new SetupException(advice);
+        });
+    }
+
+    private int version() throws IOException {
+        return has(VERSION)
+                ? Settings.wholeNumber(Version.FIRST, Integer.MAX_VALUE).apply(read(VERSION))
+                : Version.FIRST;
+    }
+
+    /** To be called before anything is done under that version of the protocol. */
+    public void raiseVersion(int version) throws IOException {
+        if (version > version()) {
+            write(VERSION, version + "\n");
         }
     }
 
@@ -111,8 +123,15 @@ public final class DataFolder implements Closeable {
         return folder.resolve("ledger");
     }
 
-    public boolean isDeclaredRestored() {
-        return has(RESTORED);
+    /** Whether nothing speaks against taking it that the log holds the last thing that the node signed. */
+    public boolean isOriginal(boolean holdsOwnEvent) {
+        return (holdsOwnEvent || has(FOUNDED)) && !has(RESTORED);
+    }
+
+    /** Says that the log lacks own events because the network, or the key, is new. Any other such log may be a wiped one. */
+    public void declareNew() throws IOException {
+        write(FOUNDED, "This node has signed nothing yet.\n");
+        Files.deleteIfExists(folder.resolve(RESTORED));
     }
 
     public void declareRestored() throws IOException {
@@ -121,7 +140,8 @@ public final class DataFolder implements Closeable {
 
     /** From here on the log speaks for itself. To be called before anyone has seen the event. */
     public void ownEventIsDurable() throws IOException {
-        if (Files.deleteIfExists(folder.resolve(RESTORED))) {
+        boolean wasNew = Files.deleteIfExists(folder.resolve(FOUNDED));
+        if (Files.deleteIfExists(folder.resolve(RESTORED)) || wasNew) {
             FolderDisk.syncFolder(folder);
         }
     }

@@ -70,6 +70,11 @@ public final class LastSigned {
         return record;
     }
 
+    /** Whether the file says that the key has signed no event. */
+    public boolean isNew() {
+        return Place.NOTHING.equals(place);
+    }
+
     /** Whether a log with this as its newest own event holds all that the key has ever shown to anyone. */
     public boolean isCoveredBy(@Nullable Event logged) {
         return place != null && !Place.of(logged).isBefore(place);
@@ -84,15 +89,17 @@ public final class LastSigned {
 
     /** The guard never allows this while fewer than a third are faulty. Beyond that bound, a halt is better than a fork. */
     public void requireNew(Event own) {
-        if (place != null && !place.isBefore(Place.of(own))) {
+        if (place != null && place.epoch == own.epoch() && !place.isBefore(Place.of(own))) {
             throw new IllegalStateException(
                     "this node was about to show " + own + ", but " + file + " says that it has signed later");
         }
     }
 
-    /** The event is in the log, which is synced, and nobody has seen it yet. */
+    /** The event is in the log, which is synced, and nobody has seen it yet. A restored node may sign in an earlier epoch than its last. */
     public void advanceTo(Event own) throws IOException {
-        write(Place.of(own));
+        if (place == null || place.isBefore(Place.of(own))) {
+            write(Place.of(own));
+        }
     }
 
     private void write(Place next) throws IOException {

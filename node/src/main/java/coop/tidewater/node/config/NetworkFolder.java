@@ -30,8 +30,9 @@ public record NetworkFolder(Path path) {
             Genesis genesis, int id, NodeKeys keys, Address api, Address listen, Map<String, String> extra)
             throws IOException {
         NodeFolder node = node(id);
-        DataFolder.open(node.data(), genesis.hash(), id).close();
+        Files.createDirectories(node.path());
         keys.write(node.keyFile());
+        node.declareNew(genesis.hash(), id);
         // Replaced at a stroke, because a node that was founded a moment ago may be reading it.
         Path draft = Files.write(node.path().resolve("genesis.new"), genesis.bytes());
         Files.move(draft, genesisFile(), StandardCopyOption.ATOMIC_MOVE);

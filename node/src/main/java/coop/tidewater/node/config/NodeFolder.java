@@ -1,5 +1,6 @@
 package coop.tidewater.node.config;
 
+import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,18 @@ public record NodeFolder(Path path) {
     /** Native libraries are unpacked here, since a process that is killed cannot clear them away. */
     private Path scratch() {
         return path.resolve("tmp");
+    }
+
+    /** Lets the node sign without waiting for others to move on, as it must if the network is new or a third of it is. */
+    public void declareNew(Hash network, int id) throws IOException {
+        if (!LastSigned.read(keyFile(), NodeKeys.read(keyFile()).nodeKey().publicKey())
+                .isNew()) {
+            throw new SetupException(keyFile() + " has signed before, or the file " + KEYS
+                    + ".signed that was made with it is missing. A new node needs new keys, even after a trial");
+        }
+        try (DataFolder data = DataFolder.open(data(), network, id)) {
+            data.declareNew();
+        }
     }
 
     /** Writes the configuration afresh. {@code extra} adds any other settings of {@link NodeConfig}, by name. */

@@ -15,42 +15,54 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
-/** Keeps calling each peer that it is this node's turn to call, until there is a link. It runs on the mesh's thread. */
+/** Keeps calling each peer until there is a link. It runs on the mesh's thread. */
 final class Dialer {
     private static final int FIRST_PAUSE_MILLIS = 50;
     private static final int MAX_PAUSE_MILLIS = 1_000;
+
+    /** Longer than the other side needs to call, if it can. Two links that cross may both be closed. */
+    private static final int OUT_OF_TURN_PAUSE_MILLIS = 6_000;
 
     private final Bootstrap bootstrap;
     private final EventLoop loop;
     private final Executor nameLookups;
     private final NodeConfig config;
-    private final IntFunction<Optional<Seat>> toDial;
+    private final IntFunction<Optional<String>> toDial;
+    private final IntPredicate isOurTurn;
     private final Consumer<String> complaints;
 
     /** The peers that are being called, each with the pause before the next attempt. */
     private final Map<Integer, Integer> pauseMillis = new HashMap<>();
 
-    /** @param toDial the seat of a peer, if it lacks a link and this node should make one */
+    /** @param toDial the address of a seated peer that lacks a link */
     Dialer(
             Bootstrap bootstrap,
             EventLoop loop,
             Executor nameLookups,
             NodeConfig config,
-            IntFunction<Optional<Seat>> toDial,
+            IntFunction<Optional<String>> toDial,
+            IntPredicate isOurTurn,
             Consumer<String> complaints) {
         this.bootstrap = bootstrap;
         this.loop = loop;
         this.nameLookups = nameLookups;
         this.config = config;
         this.toDial = toDial;
+        this.isOurTurn = isOurTurn;
         this.complaints = complaints;
     }
 
     /** Starts calling if that is needed and not under way. An attempt that succeeds lasts as long as its link. */
     void consider(int peer) {
-        if (pauseMillis.putIfAbsent(peer, FIRST_PAUSE_MILLIS) == null) {
+        if (pauseMillis.putIfAbsent(peer, FIRST_PAUSE_MILLIS) != null) {
+            return;
+        }
+        if (isOurTurn.test(peer)) {
             attempt(peer);
+        } else {
+            attemptLater(peer);
         }
     }
 
@@ -60,18 +72,23 @@ final class Dialer {
 
     private void attempt(int peer) {
         toDial.apply(peer)
-                .ifPresentOrElse(seat -> nameLookups.execute(() -> dial(seat)), () -> pauseMillis.remove(peer));
+                .ifPresentOrElse(
+                        address -> nameLookups.execute(() -> dial(peer, address)), () -> pauseMillis.remove(peer));
     }
 
-    private void dial(Seat seat) {
+    private void dial(int peer, String address) {
+        Address detour = config.detours().get(peer);
+        if (detour == null && address.equals(Seat.NO_ADDRESS)) {
+            loop.execute(() -> attemptLater(peer)); // It may get one.
+            return;
+        }
         try {
-            Address detour = config.detours().get(seat.id());
-            InetSocketAddress remote = (detour == null ? Address.parse(seat.address()) : detour).resolve();
-            loop.execute(() -> connect(seat.id(), remote));
+            InetSocketAddress remote = (detour == null ? Address.parse(address) : detour).resolve();
+            loop.execute(() -> connect(peer, remote));
         } catch (UnknownHostException | IllegalArgumentException e) {
             loop.execute(() -> {
-                complaints.accept("cannot find node " + seat.id() + ": " + e.getMessage());
-                attemptLater(seat.id());
+                complaints.accept("cannot find node " + peer + ": " + e.getMessage());
+                attemptLater(peer);
             });
         }
     }
@@ -84,7 +101,8 @@ final class Dialer {
 
     /** The pause is random, so that two nodes that call each other at once, and both hang up, do not do so again. */
     private void attemptLater(int peer) {
-        int pause = pauseMillis.getOrDefault(peer, FIRST_PAUSE_MILLIS);
+        int pause =
+                isOurTurn.test(peer) ? pauseMillis.getOrDefault(peer, FIRST_PAUSE_MILLIS) : OUT_OF_TURN_PAUSE_MILLIS;
         pauseMillis.put(peer, Math.min(MAX_PAUSE_MILLIS, 2 * pause));
         if (!loop.isShuttingDown()) {
             loop.schedule(

@@ -52,6 +52,7 @@ final class Link extends ByteToMessageDecoder {
     private final AtomicInteger unhandledBytes = new AtomicInteger();
     private @Nullable PublicKey key;
     private int peer = -1;
+    private int version;
     private boolean isGuide;
     private int unansweredRequests;
     private @Nullable Throwable failure;
@@ -77,6 +78,11 @@ final class Link extends ByteToMessageDecoder {
     /** The peer's id, or -1 until it has said hello. */
     int peer() {
         return peer;
+    }
+
+    /** Of the protocol, as agreed in the {@link Hello}. A message whose form has changed is written and read by it. */
+    int version() {
+        return version;
     }
 
     @Nullable
@@ -167,7 +173,7 @@ final class Link extends ByteToMessageDecoder {
     }
 
     private void greet(byte[] hello) throws ProtocolException {
-        Hello.check(new Decoder(hello), network);
+        version = Hello.check(new Decoder(hello), network);
         isGuide = mesh.takesAsGuide(this);
         if (!isGuide) {
             peer = mesh.identify(this);

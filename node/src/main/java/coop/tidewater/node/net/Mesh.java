@@ -53,11 +53,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's links to its peers: at most one to each, made by the one with the higher id. A node that has no seat in the
- * roster that it knows calls everyone, since they may know a later roster. All links share one thread, and any thread
+ * A node's links to its peers: at most one to each, made by the one with the higher id, or after a while by the other: one of
+ * them may have moved, or take no calls. A node that has no seat in the roster that it knows calls everyone, since they may know a later roster. All links share one thread, and any thread
  * may call the public methods.
  */
 public final class Mesh implements AutoCloseable {
@@ -97,6 +98,7 @@ public final class Mesh implements AutoCloseable {
     private final NodeConfig config;
     private final PublicKey ownKey;
     private final Hash network;
+    private final Function<Seat, String> addresses;
     private final Listener listener;
     private final PeerTraffic traffic = new PeerTraffic();
     private final LongFrames longFrames = new LongFrames();
@@ -122,6 +124,18 @@ public final class Mesh implements AutoCloseable {
     private long nextComplaintNanos = System.nanoTime();
 
     public Mesh(NodeConfig config, SigningKey key, Hash network, Roster roster, Listener listener) {
+        this(config, key, network, roster, Seat::address, listener);
+    }
+
+    /** @param addresses where a seat's node is now; it is asked before each call */
+    public Mesh(
+            NodeConfig config,
+            SigningKey key,
+            Hash network,
+            Roster roster,
+            Function<Seat, String> addresses,
+            Listener listener) {
+        this.addresses = addresses;
         this.config = config;
         this.ownKey = key.publicKey();
         this.network = network;
@@ -134,7 +148,8 @@ public final class Mesh implements AutoCloseable {
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(initializer(true));
-        this.dialer = new Dialer(calls, loop, nameLookups, config, this::seatToDial, this::complain);
+        this.dialer =
+                new Dialer(calls, loop, nameLookups, config, this::addressToDial, this::isOurTurn, this::complain);
     }
 
     /** Only for speed: the first mesh in a process is then quicker to make. It opens no socket. */
@@ -242,10 +257,18 @@ public final class Mesh implements AutoCloseable {
         return Integer.valueOf(link.peer()).equals(idsByKey.get(link.key()));
     }
 
-    private Optional<Seat> seatToDial(int peer) {
-        boolean isSeated = seatOf(config.id()).map(Seat::nodeKey).equals(Optional.of(ownKey));
-        boolean isOurTurn = isSeated ? peer < config.id() : peer != config.id();
-        return isOurTurn && !links.containsKey(peer) ? seatOf(peer) : Optional.empty();
+    private Optional<String> addressToDial(int peer) {
+        return peer == config.id() || links.containsKey(peer)
+                ? Optional.empty()
+                : seatOf(peer).map(addresses);
+    }
+
+    private boolean isOurTurn(int peer) {
+        return peer < config.id()
+                || seatOf(config.id())
+                        .filter(own -> own.nodeKey().equals(ownKey)
+                                && !addresses.apply(own).equals(Seat.NO_ADDRESS))
+                        .isEmpty();
     }
 
     private Optional<Seat> seatOf(int id) {
@@ -303,7 +326,7 @@ public final class Mesh implements AutoCloseable {
         bearings.countPeers(links.size());
         traffic.linksOpened.increment();
         dialer.succeeded(link.peer());
-        LOG.log(INFO, "linked to node " + link.peer());
+        LOG.log(INFO, "linked to node " + link.peer() + ", in version " + link.version());
         listener.connected(link.peer(), key);
     }
 

@@ -8,6 +8,7 @@ import coop.tidewater.node.api.RawClient;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -73,6 +74,21 @@ class MeshTest {
         assertThat(one.next()).isEqualTo("lost 0");
         zero.start(both);
         assertThat(one.next()).isEqualTo("linked 0");
+    }
+
+    @Test
+    void theLowerIdCallsIfTheHigherCannot() throws Exception {
+        zero.address = FreePorts.next();
+        link();
+    }
+
+    @Test
+    void aLaterReleaseThatStillSpeaksThisVersionIsLinked() throws Exception {
+        zero.start(both);
+        try (var _ = callAsOne(
+                Link.frame(out -> NETWORK.encode(out.varint(Version.newest()).varint(Version.newest() + 1))))) {
+            assertThat(zero.next()).isEqualTo("linked 1");
+        }
     }
 
     @Test
@@ -154,7 +170,8 @@ class MeshTest {
     @Test
     void anotherVersionOrNetworkIsRefused() throws Exception {
         zero.start(both);
-        awaitHangUp(callAsOne(Link.frame(out -> NETWORK.encode(out.varint(Hello.VERSION + 1)))));
+        awaitHangUp(callAsOne(Link.frame(
+                out -> NETWORK.encode(out.varint(Version.newest() + 1).varint(Version.newest() + 1)))));
         awaitHangUp(callAsOne(Link.frame(out -> Hello.encode(Hash.ZERO, out))));
         await(() -> zero.mesh.traffic().linksRefused.sum() == 2);
         assertThat(zero.heard).isEmpty();
@@ -306,7 +323,7 @@ class MeshTest {
 
     private final class Peer implements Mesh.Listener {
         final NodeKeys keys = NodeKeys.generate();
-        final Address address = FreePorts.next();
+        Address address = FreePorts.next();
         final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
         final List<PublicKey> keysOfLinks = new CopyOnWriteArrayList<>();
         final List<Runnable> unhandled = new CopyOnWriteArrayList<>();

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
@@ -64,6 +65,8 @@ public sealed interface Operation {
             case 31 -> new Vote(in.varint(), Motion.decode(in));
             case 32 -> new Recover(in.varint(), NewKey.decode(in));
             case 33 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint());
+            case 50 -> new WithdrawApproval(in.varint());
+            case 51 -> new Move(in.text(Seat.MAX_ADDRESS_BYTES));
             default -> throw new MalformedException("there is no operation of kind " + kind);
         };
     }
@@ -273,6 +276,29 @@ public sealed interface Operation {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(14).varint(proposal));
+        }
+    }
+
+    /** An operator takes an approval back. A proposal that is left with none is closed. */
+    record WithdrawApproval(long proposal) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(50).varint(proposal);
+        }
+    }
+
+    /** An operator says where peers now reach the operator's node. It needs no vote, and ends no epoch. */
+    record Move(String address) implements Operation {
+        private static final Pattern FORM =
+                Pattern.compile("none|([A-Za-z0-9.-]{1,253}|\\[[0-9a-f:]{1,45}]):[0-9]{1,5}");
+
+        public Move {
+            require(FORM.matcher(address).matches(), "a node's address is host:port, or none");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(51).text(address);
         }
     }
 

@@ -17,6 +17,15 @@ import java.util.List;
 public record Ruling(long height, List<Integer> convicted, List<Integer> suspended) implements Transaction {
     static final int KIND = 2;
 
+    /** Ends an epoch that could not go on. No order yields it: only operators' signatures make it a block. */
+    public static Ruling restart(long height) {
+        return new Ruling(height, List.of(), List.of());
+    }
+
+    public boolean isRestart() {
+        return convicted.isEmpty() && suspended.isEmpty();
+    }
+
     public static Ruling decode(Decoder in) {
         require(in.octet() == KIND, "that is no ruling");
         return new Ruling(in.varint(), decodeSeats(in), decodeSeats(in));

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.api;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
@@ -9,8 +10,9 @@ import coop.tidewater.protocol.wire.Encoder;
  * @param reason why it is not serving, or empty
  * @param peers how many other nodes it is connected to
  * @param round the highest round in its graph
+ * @param newestVersion of the protocol, that its release speaks
  */
-public record NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld) {
+public record NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld, int newestVersion) {
     private static final int MAX_REASON_BYTES = 65_536;
 
     public enum Phase {
@@ -24,6 +26,11 @@ public record NodeStatus(int id, Phase phase, String reason, int peers, long rou
         round = Math.max(round, 0);
     }
 
+    /** Of a node that runs this build. */
+    public NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld) {
+        this(id, phase, reason, peers, round, eventsHeld, Version.newest());
+    }
+
     public boolean isServing() {
         return phase == Phase.SERVING;
     }
@@ -35,10 +42,17 @@ public record NodeStatus(int id, Phase phase, String reason, int peers, long rou
                 in.text(MAX_REASON_BYTES),
                 in.varint(Integer.MAX_VALUE),
                 in.varint(),
+                in.varint(Integer.MAX_VALUE),
                 in.varint(Integer.MAX_VALUE));
     }
 
     public void encode(Encoder out) {
-        out.varint(id).choice(phase).text(reason).varint(peers).varint(round).varint(eventsHeld);
+        out.varint(id)
+                .choice(phase)
+                .text(reason)
+                .varint(peers)
+                .varint(round)
+                .varint(eventsHeld)
+                .varint(newestVersion);
     }
 }

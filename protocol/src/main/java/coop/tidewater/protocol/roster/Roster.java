@@ -2,6 +2,7 @@ package coop.tidewater.protocol.roster;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -13,12 +14,19 @@ public final class Roster {
     public static final int MAX_SEATS = 2048;
 
     private final long epoch;
+    private final int version;
     private final List<Seat> seats;
     private final int[] ids;
     private final Hash hash;
 
+    /** Under the first version of the protocol. */
     public Roster(long epoch, List<Seat> seats) {
+        this(epoch, Version.FIRST, seats);
+    }
+
+    public Roster(long epoch, int version, List<Seat> seats) {
         this.epoch = epoch;
+        this.version = version;
         this.seats = List.copyOf(seats);
         this.ids = seats.stream().mapToInt(Seat::id).toArray();
         require(ids.length >= 1 && ids.length <= MAX_SEATS, "a roster has from 1 to " + MAX_SEATS + " seats");
@@ -48,6 +56,11 @@ public final class Roster {
         return epoch;
     }
 
+    /** The {@link Version} of the protocol that its epoch runs. */
+    public int version() {
+        return version;
+    }
+
     public int size() {
         return ids.length;
     }
@@ -70,11 +83,11 @@ public final class Roster {
     }
 
     public static Roster decode(Decoder in) {
-        return new Roster(in.varint(), in.list(MAX_SEATS, Seat::decode));
+        return new Roster(in.varint(), in.varint(Integer.MAX_VALUE), in.list(MAX_SEATS, Seat::decode));
     }
 
     public void encode(Encoder out) {
-        out.varint(epoch).list(seats, Seat::encode);
+        out.varint(epoch).varint(version).list(seats, Seat::encode);
     }
 
     @Override

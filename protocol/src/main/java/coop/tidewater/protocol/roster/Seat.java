@@ -12,11 +12,14 @@ import coop.tidewater.protocol.wire.Encoder;
  * @param nodeKey signs the node's events, and identifies it to its peers
  * @param blockKey signs its shares of certificates
  * @param operatorKey approves changes of membership; it is not kept on the node
- * @param address where its peers reach it, as host:port
+ * @param address where its peers reached it when it was seated, as host:port, or {@link #NO_ADDRESS}. The governance has any later one
  */
 public record Seat(int id, PublicKey nodeKey, BlsPublicKey blockKey, PublicKey operatorKey, String address) {
     public static final int MAX_ID = 65_535;
     public static final int MAX_ADDRESS_BYTES = 260;
+
+    /** For a node that takes no calls. */
+    public static final String NO_ADDRESS = "none";
 
     public static Seat decode(Decoder in) {
         return new Seat(

@@ -24,6 +24,7 @@ public sealed interface Change {
             case 20 -> new SetArchive(in.varint(), in.text(Archives.Archive.MAX_ADDRESS_BYTES));
             case 21 -> new RequireArchives(in.varint(Archives.MAX_LISTED));
             case 22 -> new ReleaseHistory();
+            case 30 -> new Upgrade(in.varint(Integer.MAX_VALUE), in.varint());
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
     }
@@ -43,11 +44,24 @@ public sealed interface Change {
         }
     }
 
-    /** Gives the seat with the candidate's id new keys or a new address. */
+    /** Gives the seat with the candidate's id new keys. */
     record Replace(Candidate candidate) implements Change {
         @Override
         public void encode(Encoder out) {
             candidate.encode(out.octet(3));
+        }
+    }
+
+    /**
+     * Starts a newer version of the protocol, with a new epoch. An approval says that the operator's node speaks it.
+     *
+     * @param deadlineMillis until then it takes nine tenths of the seats, so that few nodes are left behind. From then on it takes a
+     *     supermajority, since liars could block any more for ever
+     */
+    record Upgrade(int version, long deadlineMillis) implements Change {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(30).varint(version).varint(deadlineMillis);
         }
     }
 

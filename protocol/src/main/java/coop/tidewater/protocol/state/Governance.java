@@ -38,20 +38,30 @@ public record Governance(
      * The account through which a seat's operator key acts.
      *
      * @param publicAddress where members reach the seat's node, or empty. It is outside the roster, so a move ends no epoch.
+     * @param movedTo where peers reach it, or empty if that is still its seat's address
      */
-    public record Operator(int seat, long account, String publicAddress) {
+    public record Operator(int seat, long account, String publicAddress, String movedTo) {
         public static final int MAX_ADDRESS_BYTES = 100;
 
         public Operator(int seat, long account) {
-            this(seat, account, "");
+            this(seat, account, "", "");
+        }
+
+        public Operator withPublicAddress(String address) {
+            return new Operator(seat, account, address, movedTo);
+        }
+
+        public Operator withMovedTo(String address) {
+            return new Operator(seat, account, publicAddress, address);
         }
 
         static Operator decode(Decoder in) {
-            return new Operator(in.varint(Seat.MAX_ID), in.varint(), in.text(MAX_ADDRESS_BYTES));
+            return new Operator(
+                    in.varint(Seat.MAX_ID), in.varint(), in.text(MAX_ADDRESS_BYTES), in.text(Seat.MAX_ADDRESS_BYTES));
         }
 
         void encode(Encoder out) {
-            out.varint(seat).varint(account).text(publicAddress);
+            out.varint(seat).varint(account).text(publicAddress).text(movedTo);
         }
     }
 
@@ -69,10 +79,26 @@ public record Governance(
 
     /** The account that this seat's operator signs as. */
     public Optional<Long> operatorAccount(int seat) {
-        return operators.stream()
-                .filter(operator -> operator.seat() == seat)
-                .map(Operator::account)
-                .findFirst();
+        return operator(seat).map(Operator::account);
+    }
+
+    public Optional<Operator> operator(int seat) {
+        return operators.stream().filter(operator -> operator.seat() == seat).findFirst();
+    }
+
+    /** Where peers reach that seat's node now, or {@link Seat#NO_ADDRESS}. */
+    public String addressOf(Seat seat) {
+        return operator(seat.id())
+                .map(Operator::movedTo)
+                .filter(address -> !address.isEmpty())
+                .orElse(seat.address());
+    }
+
+    /** The record keeps those that have lapsed until it next changes. */
+    public List<Proposal> proposalsOpenAt(long timeMillis) {
+        return proposals.stream()
+                .filter(proposal -> proposal.isOpenAt(timeMillis))
+                .toList();
     }
 
     /** The seat in the roster whose operator signs as this account. */

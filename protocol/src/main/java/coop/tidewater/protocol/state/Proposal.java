@@ -18,6 +18,15 @@ public record Proposal(long number, int proposer, long timeMillis, Change change
         return nowMillis - timeMillis <= LIFETIME_MILLIS;
     }
 
+    public int approvalsNeeded(Roster roster, long nowMillis) {
+        boolean isEarly = change instanceof Change.Upgrade upgrade && nowMillis < upgrade.deadlineMillis();
+        return isEarly ? Math.ceilDiv(9 * roster.size(), 10) : roster.supermajority();
+    }
+
+    public boolean isCarried(Roster roster, long nowMillis) {
+        return approvers.size() >= approvalsNeeded(roster, nowMillis);
+    }
+
     public Proposal approvedBy(int seat) {
         return withApprovers(
                 Stream.concat(approvers.stream(), Stream.of(seat)).distinct().sorted());
