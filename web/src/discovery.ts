@@ -4,7 +4,7 @@ import type { Governance } from "./state.ts";
 import type { Verifier } from "./verifier.ts";
 import { equal, toHex } from "./wire.ts";
 
-const NODES_DRAWN = 8;
+const NODES_DRAWN = 12;
 const TIMEOUT_MILLIS = 3_000;
 
 export interface Found {

@@ -2,9 +2,9 @@
  * Whom a client asks, and when it asks another (PROTOCOL.md, section 8). It has no sockets, timers or clocks. The Java
  * library's `client.failover` is its twin and gives the reason for each number; docs/failover.txt holds the two alike.
  */
-export const LEAST_PATIENCE_MILLIS = 50;
+export const LEAST_PATIENCE_MILLIS = 300;
+const ZONE_MILLIS = 60;
 const FAVOURITE_MILLIS = 600_000;
-const FIRST_CONTACT_MILLIS = 300;
 const KEPT_CONNECTION_MILLIS = 60_000;
 const UNKNOWN_ROUND_TRIP_MILLIS = 100;
 const UNKNOWN_WAIT_MILLIS = 1_000;
@@ -23,6 +23,7 @@ const SCALE = 16;
 const { abs, floor, max, min } = Math;
 
 export type Kind = "action" | "read";
+type Reach = "near" | "anywhere";
 
 /** How long something usually takes, smoothed as TCP smooths its round trips. */
 class Estimate {
@@ -48,7 +49,9 @@ class Known {
   readonly roundTrip = new Estimate();
   connectedUntil = -Infinity;
   avoidedUntil = -Infinity;
+  lastReceipt = -Infinity;
   letdowns = 0;
+  wasFound = false;
 }
 
 /** What one device has learnt of the nodes, from its own requests alone. Times are whole milliseconds. */
@@ -76,7 +79,7 @@ export class FailoverPolicy {
 
   favourite(now: number): number {
     if (this.#lacksFavourite(now) || now >= this.#drawAgain) {
-      this.#favourite = this.#spreads ? this.#drawNearNode(now) : this.best(() => 0, now);
+      this.#favourite = this.best(() => 0, "near", now);
       this.#drawAgain = this.#spreads ? now + FAVOURITE_MILLIS : Infinity;
     }
     return this.#favourite;
@@ -86,18 +89,9 @@ export class FailoverPolicy {
   introduce(node: number, roundTrip: number): void {
     this.nodeCount = max(this.nodeCount, node + 1);
     this.#about(node).roundTrip.add(roundTrip);
+    this.#about(node).wasFound = true;
     this.#spreads = true;
     this.#favourite = -1;
-  }
-
-  /** Any of the nearer half, and not the nearest: liars that seem near to everybody then get at most twice their share. */
-  #drawNearNode(now: number): number {
-    const distance = (node: number) => this.#about(node).roundTrip.mean(-1);
-    const nearestFirst = [...this.#known.keys()]
-      .filter((node) => distance(node) >= 0 && !this.isAvoided(node, now))
-      .sort((left, right) => distance(left) - distance(right));
-    if (nearestFirst.length === 0) return this.best(() => 0, now);
-    return nearestFirst[this.#draw(Math.ceil(nearestFirst.length / 2))] as number;
   }
 
   letDownBy(node: number, now: number): void {
@@ -106,14 +100,21 @@ export class FailoverPolicy {
     culprit.avoidedUntil = now + this.jittered(FIRST_AVOIDANCE_MILLIS << min(culprit.letdowns++, MOST_DOUBLINGS));
   }
 
-  heardFrom(node: number, roundTrip: number, now: number): void {
-    this.#about(node).roundTrip.add(roundTrip);
+  /** Another node was quicker. That is chance, and no letdown, if this one has given a receipt since it was asked. */
+  outrun(node: number, asked: number, now: number): void {
+    if (this.#about(node).lastReceipt < asked) this.letDownBy(node, now);
+  }
+
+  /** A time that may hold a handshake is taken for a round trip only for want of a better one. */
+  heardFrom(node: number, asked: number, now: number): void {
+    const { roundTrip, connectedUntil } = this.#about(node);
+    if (asked < connectedUntil || roundTrip.mean(-1) < 0) roundTrip.add(now - asked);
     this.#about(node).connectedUntil = now + KEPT_CONNECTION_MILLIS;
   }
 
   /** A read does not end an avoidance, since a node may serve reads and sit on actions. */
   answeredBy(node: number, kind: Kind, now: number): void {
-    if (kind === "action") Object.assign(this.#about(node), { letdowns: 0, avoidedUntil: -Infinity });
+    if (kind === "action") Object.assign(this.#about(node), { lastReceipt: now, letdowns: 0, avoidedUntil: -Infinity });
     if (this.#lacksFavourite(now)) this.#favourite = node;
   }
 
@@ -123,24 +124,28 @@ export class FailoverPolicy {
 
   acknowledgementMillis(node: number, now: number): number {
     const { roundTrip, connectedUntil } = this.#about(node);
-    return this.#patience(roundTrip.overdue(0), now < connectedUntil ? 0 : FIRST_CONTACT_MILLIS);
+    const handshake = now < connectedUntil ? 0 : 2 * roundTrip.mean(0);
+    return this.#patience(roundTrip.overdue(0) + handshake, 0);
   }
 
   answerMillis(): number {
     return this.#patience(this.receiptWait.overdue(UNKNOWN_WAIT_MILLIS), LEAST_WAIT_MILLIS);
   }
 
-  /** The node that was asked least often, is not avoided, and is nearest; or -1. A negative count rules a node out. */
-  best(timesAsked: (node: number) => number, now: number): number {
-    const unlisted = this.nodeCount - this.listedCount;
-    const lot = unlisted === 0 ? 0 : this.#draw(unlisted);
+  /** The node that was asked least often, is not avoided, and is in the nearest zone; or -1. A negative count rules a node out. */
+  best(timesAsked: (node: number) => number, reach: Reach, now: number): number {
+    const inOrder = this.#spreads ? 0 : this.listedCount;
+    const byLot = this.nodeCount - inOrder;
+    const lot = byLot === 0 ? 0 : this.#draw(byLot);
     let [best, bestRank] = [-1, Infinity];
     for (let place = 0; place < this.nodeCount; place++) {
-      const node = place < this.listedCount ? place : this.listedCount + ((place + lot) % unlisted);
+      const node = place < inOrder ? place : inOrder + ((place + lot) % byLot);
       const times = timesAsked(node);
+      const { roundTrip, wasFound } = this.#about(node);
       const standing = 2 * times + Number(this.isAvoided(node, now));
-      const distance = min(this.#about(node).roundTrip.mean(UNKNOWN_ROUND_TRIP_MILLIS), MOST_PATIENCE_MILLIS);
-      const rank = standing * (MOST_PATIENCE_MILLIS + 1) + distance;
+      const distance = min(roundTrip.mean(UNKNOWN_ROUND_TRIP_MILLIS), MOST_PATIENCE_MILLIS);
+      const zone = reach === "near" ? floor(max(0, distance - 1) / ZONE_MILLIS) : 0;
+      const rank = 2 * (standing * MOST_PATIENCE_MILLIS + zone) + Number(!wasFound);
       if (times >= 0 && rank < bestRank) [best, bestRank] = [node, rank];
     }
     return best;
@@ -177,7 +182,8 @@ interface Attempt {
   /** While it is open, when it is overdue; afterwards, when the node may be asked again. */
   until: number;
   isOpen: boolean;
-  isAcknowledged?: boolean;
+  /** When it was acknowledged, or should have been: a node gains no time by being late. */
+  taken?: number;
   wasOverdue?: boolean;
 }
 
@@ -201,11 +207,15 @@ export class Failover {
     if (now < this.due) return [];
     const isFirst = this.#attempts.size === 0;
     const asked = isFirst ? [this.#open(this.firstNode, now)] : [];
-    const hedges = isFirst ? this.policy.isAvoided(this.firstNode, now) : this.#noteOverdue(now);
+    const hedges = isFirst
+      ? this.policy.isAvoided(this.firstNode, now)
+      : this.#noteOverdue(now) && this.kind === "action";
+    let reach: Reach = "near";
     while (asked.length < (hedges ? HEDGE_WIDTH : 1)) {
-      const node = this.policy.best((candidate) => this.#timesAsked(candidate, now), now);
+      const node = this.policy.best((candidate) => this.#timesAsked(candidate, now), reach, now);
       if (node < 0) break;
       asked.push(this.#open(node, now));
+      reach = "anywhere"; // Liars may seem near to everybody.
     }
     this.#lacksNodes = asked.length === 0;
     return asked;
@@ -220,12 +230,12 @@ export class Failover {
 
   acknowledged(node: number, now: number): void {
     const attempt = this.#attempts.get(node);
-    if (!attempt?.isOpen || attempt.isAcknowledged) return;
-    attempt.isAcknowledged = true;
-    this.policy.heardFrom(node, now - attempt.sent, now);
+    if (!attempt?.isOpen || attempt.taken !== undefined) return;
+    attempt.taken = min(now, attempt.until);
+    this.policy.heardFrom(node, attempt.sent, now);
     let patience = this.policy.answerMillis();
     if (this.#stalls > 0) patience = this.policy.jittered(patience << min(this.#stalls - 1, MOST_STALL_DOUBLINGS));
-    attempt.until = max(attempt.until, attempt.sent + patience);
+    attempt.until = max(attempt.until, attempt.taken + patience);
   }
 
   /** The pause that a node asks for binds the client towards that node only, or one liar could stop it. */
@@ -241,24 +251,24 @@ export class Failover {
   }
 
   answered(node: number, now: number): void {
-    const { isAcknowledged, sent } = this.#attempts.get(node) as Attempt;
-    const wasTakenBefore = [...this.#attempts.values()].some((other) => other.isAcknowledged && other.sent < sent);
-    if (!isAcknowledged) this.policy.heardFrom(node, now - sent, now);
-    else if (this.kind === "action" && !wasTakenBefore) this.policy.receiptWait.add(now - sent);
-    for (const [other, { isOpen, until }] of this.#attempts) {
-      if (other !== node && isOpen && now >= until) this.policy.letDownBy(other, now);
+    const { taken, sent } = this.#attempts.get(node) as Attempt;
+    const wasTakenBefore = [...this.#attempts.values()].some((other) => other.taken !== undefined && other.sent < sent);
+    if (taken === undefined) this.policy.heardFrom(node, sent, now);
+    else if (this.kind === "action" && !wasTakenBefore) this.policy.receiptWait.add(now - taken);
+    for (const [other, attempt] of this.#attempts) {
+      if (other !== node && attempt.isOpen && now >= attempt.until) this.policy.outrun(other, attempt.sent, now);
     }
     this.policy.answeredBy(node, this.kind, now);
   }
 
   #noteOverdue(now: number): boolean {
     const overdue = [...this.#attempts].filter(([, { isOpen, wasOverdue }]) => isOpen && !wasOverdue);
-    for (const [node, attempt] of overdue) {
-      attempt.wasOverdue = true;
-      this.policy.letDownBy(node, now);
-    }
-    if (overdue.some(([, { isAcknowledged }]) => isAcknowledged)) this.#stalls++;
-    if (overdue.some(([, { isAcknowledged }]) => !isAcknowledged)) this.#silences++;
+    const silent = overdue.filter(([, { taken }]) => taken === undefined);
+    for (const [, attempt] of overdue) attempt.wasOverdue = true;
+    // A stall may be the whole network's, so it is held against the node only once another has done better.
+    for (const [node] of silent) this.policy.letDownBy(node, now);
+    if (silent.length < overdue.length) this.#stalls++;
+    if (silent.length > 0) this.#silences++;
     return overdue.length > 0;
   }
 

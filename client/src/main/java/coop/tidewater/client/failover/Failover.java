@@ -1,5 +1,6 @@
 package coop.tidewater.client.failover;
 
+import coop.tidewater.client.failover.FailoverPolicy.Reach;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,10 @@ public final class Failover {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-    /** With a third of the nodes faulty, one more would fail a third of those who have waited already, and two a ninth. */
+    /**
+     * With a third of the nodes faulty, one more would fail a third of those who have waited already, and two a ninth. A read
+     * is soon overdue again, so it asks only one.
+     */
     private static final int HEDGE_WIDTH = 2;
 
     /** A few failures are bad luck with nodes. More suggest that all are busy, and that haste would make it worse. */
@@ -44,6 +48,8 @@ public final class Failover {
         boolean isAcknowledged;
         boolean wasOverdue;
         long sentMillis;
+        /** When it was acknowledged, or should have been: a node gains no time by being late. */
+        long takenMillis;
         /** While it is open, when it is overdue; afterwards, when the node may be asked again. */
         long untilMillis;
 
@@ -84,14 +90,16 @@ public final class Failover {
             asked.add(open(firstNode, nowMillis));
             width = policy.isAvoided(firstNode, nowMillis) ? HEDGE_WIDTH : 1;
         } else {
-            width = noteOverdue(nowMillis) ? HEDGE_WIDTH : 1;
+            width = noteOverdue(nowMillis) && kind == Kind.ACTION ? HEDGE_WIDTH : 1;
         }
+        Reach reach = Reach.NEAR;
         while (asked.size() < width) {
-            int node = policy.best(candidate -> timesAsked(candidate, nowMillis), nowMillis);
+            int node = policy.best(candidate -> timesAsked(candidate, nowMillis), reach, nowMillis);
             if (node < 0) {
                 break;
             }
             asked.add(open(node, nowMillis));
+            reach = Reach.ANYWHERE; // Liars may seem near to everybody.
         }
         lacksNodes = asked.isEmpty();
         return asked;
@@ -116,12 +124,13 @@ public final class Failover {
         Attempt attempt = attemptAt(node);
         if (attempt != null && attempt.isOpen && !attempt.isAcknowledged) {
             attempt.isAcknowledged = true;
-            policy.heardFrom(node, nowMillis - attempt.sentMillis, nowMillis);
+            policy.heardFrom(node, attempt.sentMillis, nowMillis);
+            attempt.takenMillis = Math.min(nowMillis, attempt.untilMillis);
             long patience = policy.answerMillis();
             if (stalls > 0) {
                 patience = policy.jittered(patience << Math.min(stalls - 1, MOST_STALL_DOUBLINGS));
             }
-            attempt.untilMillis = Math.max(attempt.untilMillis, attempt.sentMillis + patience);
+            attempt.untilMillis = Math.max(attempt.untilMillis, attempt.takenMillis + patience);
         }
     }
 
@@ -152,14 +161,14 @@ public final class Failover {
             return;
         }
         if (!attempt.isAcknowledged) {
-            policy.heardFrom(node, nowMillis - attempt.sentMillis, nowMillis);
+            policy.heardFrom(node, attempt.sentMillis, nowMillis);
         } else if (kind == Kind.ACTION && isFirstTaker(attempt)) {
             // A later taker may have found the action ordered already, which says nothing of how long that takes.
-            policy.receiptTook(nowMillis - attempt.sentMillis);
+            policy.receiptTook(nowMillis - attempt.takenMillis);
         }
         for (Attempt other : attempts) {
             if (other.node != node && other.isOpen && nowMillis >= other.untilMillis) {
-                policy.letDownBy(other.node, nowMillis);
+                policy.outrun(other.node, other.sentMillis, nowMillis);
             }
         }
         policy.answeredBy(node, kind, nowMillis);
@@ -177,8 +186,11 @@ public final class Failover {
             if (attempt.isOpen && !attempt.wasOverdue) {
                 attempt.wasOverdue = true;
                 isStalled |= attempt.isAcknowledged;
-                isSilent |= !attempt.isAcknowledged;
-                policy.letDownBy(attempt.node, nowMillis);
+                // A stall may be the whole network's, so it is held against the node only once another has done better.
+                if (!attempt.isAcknowledged) {
+                    isSilent = true;
+                    policy.letDownBy(attempt.node, nowMillis);
+                }
             }
         }
         silences += isSilent ? 1 : 0;

@@ -1,8 +1,6 @@
 package coop.tidewater.client.failover;
 
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 
@@ -12,22 +10,25 @@ import java.util.function.IntToLongFunction;
  * Times are milliseconds on any one clock that does not go back. It is not thread-safe.
  */
 public final class FailoverPolicy {
-    /** Below this, an ordinary hiccup of either machine would look like a dead node. */
-    public static final long LEAST_PATIENCE_MILLIS = 50;
+    /**
+     * Below this, a lost packet or a node's collector would look like a dead node, and every needless copy of an action is
+     * uploaded once for each node. It also fits a new connection to a stranger, unless that is too far to be worth waiting for.
+     */
+    public static final long LEAST_PATIENCE_MILLIS = 300;
 
-    /** How many of the public addresses a device tries. All eight are faulty once in 6,500 draws. */
-    public static final int NODES_DRAWN = 8;
+    /** How many of the public addresses a device tries. Enough that nearly every device finds a few in its own zone. */
+    public static final int NODES_DRAWN = 12;
+
+    /** Round trips count in steps of this, so that a node wins nothing by seeming nearer than a device's honest neighbours. */
+    private static final long ZONE_MILLIS = 60;
 
     /** A device that spreads draws again after this long, so a node that is always just in time cannot keep it. */
     private static final long FAVOURITE_MILLIS = 600_000;
 
-    /** A new connection takes three round trips. That fits a near node, and a far one is not worth waiting for. */
-    private static final long FIRST_CONTACT_MILLIS = 300;
-
-    /** After this long a connection may have been closed, so the next request is a first contact again. */
+    /** After this long a connection may have been closed, and a new one takes two more round trips. */
     private static final long KEPT_CONNECTION_MILLIS = 60_000;
 
-    /** A node that was never asked is preferred to one that is known to be farther than this. */
+    /** A node that was never asked is preferred to one that is known to be in a farther zone than this. */
     private static final long UNKNOWN_ROUND_TRIP_MILLIS = 100;
 
     private static final long UNKNOWN_WAIT_MILLIS = 1_000;
@@ -39,11 +40,18 @@ public final class FailoverPolicy {
     private static final long FIRST_AVOIDANCE_MILLIS = 5_000;
     private static final int MOST_DOUBLINGS = 6;
 
+    enum Reach {
+        NEAR,
+        ANYWHERE
+    }
+
     private static final class Known {
         final Estimate roundTrip = new Estimate();
         long connectedUntilMillis = Long.MIN_VALUE;
         long avoidedUntilMillis = Long.MIN_VALUE;
+        long receiptMillis = Long.MIN_VALUE;
         int letdowns;
+        boolean wasFound;
     }
 
     private static final Known STRANGER = new Known();
@@ -85,6 +93,7 @@ public final class FailoverPolicy {
     public void introduce(int node, long roundTripMillis) {
         nodeCount = Math.max(nodeCount, node + 1);
         learnOf(node).roundTrip.add(roundTripMillis);
+        learnOf(node).wasFound = true;
         spreads = true;
         favourite = -1;
     }
@@ -101,23 +110,10 @@ public final class FailoverPolicy {
 
     public int favourite(long nowMillis) {
         if (favourite < 0 || isAvoided(favourite, nowMillis) || nowMillis >= drawAgainMillis) {
-            favourite = spreads ? drawNearNode(nowMillis) : best(_ -> 0, nowMillis);
+            favourite = best(_ -> 0, Reach.NEAR, nowMillis);
             drawAgainMillis = spreads ? nowMillis + FAVOURITE_MILLIS : Long.MAX_VALUE;
         }
         return favourite;
-    }
-
-    /** Any of the nearer half, and not the nearest: liars that seem near to everybody then get at most twice their share. */
-    private int drawNearNode(long nowMillis) {
-        List<Integer> nearestFirst = known.keySet().stream()
-                .filter(node -> about(node).roundTrip.meanMillis(-1) >= 0 && !isAvoided(node, nowMillis))
-                .sorted(Comparator.<Integer>comparingLong(
-                                node -> about(node).roundTrip.meanMillis(0))
-                        .thenComparing(Comparator.naturalOrder()))
-                .toList();
-        return nearestFirst.isEmpty()
-                ? best(_ -> 0, nowMillis)
-                : nearestFirst.get(draw(Math.ceilDiv(nearestFirst.size(), 2)));
     }
 
     /** Avoids the node for a while, and twice as long each time, until it next proves an answer in time. */
@@ -129,9 +125,19 @@ public final class FailoverPolicy {
         }
     }
 
-    void heardFrom(int node, long roundTripMillis, long nowMillis) {
+    /** Another node was quicker. That is chance, and no letdown, if this one has given a receipt since it was asked. */
+    void outrun(int node, long askedMillis, long nowMillis) {
+        if (about(node).receiptMillis < askedMillis) {
+            letDownBy(node, nowMillis);
+        }
+    }
+
+    /** A time that may hold a handshake is taken for a round trip only for want of a better one. */
+    void heardFrom(int node, long askedMillis, long nowMillis) {
         Known speaker = learnOf(node);
-        speaker.roundTrip.add(roundTripMillis);
+        if (askedMillis < speaker.connectedUntilMillis || speaker.roundTrip.meanMillis(-1) < 0) {
+            speaker.roundTrip.add(nowMillis - askedMillis);
+        }
         speaker.connectedUntilMillis = nowMillis + KEPT_CONNECTION_MILLIS;
     }
 
@@ -139,6 +145,7 @@ public final class FailoverPolicy {
     void answeredBy(int node, Failover.Kind kind, long nowMillis) {
         if (kind == Failover.Kind.ACTION) {
             Known helper = learnOf(node);
+            helper.receiptMillis = nowMillis;
             helper.letdowns = 0;
             helper.avoidedUntilMillis = Long.MIN_VALUE;
         }
@@ -158,33 +165,39 @@ public final class FailoverPolicy {
     /** How long the node has to show that it is alive. */
     long acknowledgementMillis(int node, long nowMillis) {
         Known asked = about(node);
-        long least = nowMillis < asked.connectedUntilMillis ? 0 : FIRST_CONTACT_MILLIS;
-        return Math.max(leastPatienceMillis, Math.clamp(asked.roundTrip.overdueMillis(0), least, MOST_PATIENCE_MILLIS));
+        long handshake = nowMillis < asked.connectedUntilMillis ? 0 : 2 * asked.roundTrip.meanMillis(0);
+        return patience(asked.roundTrip.overdueMillis(0) + handshake, 0);
     }
 
-    /** How long a node that is alive has to answer. */
+    /** How long a node has to answer once it has shown that. */
     long answerMillis() {
-        long usual = receiptWait.overdueMillis(UNKNOWN_WAIT_MILLIS);
-        return Math.max(leastPatienceMillis, Math.clamp(usual, LEAST_WAIT_MILLIS, MOST_PATIENCE_MILLIS));
+        return patience(receiptWait.overdueMillis(UNKNOWN_WAIT_MILLIS), LEAST_WAIT_MILLIS);
+    }
+
+    private long patience(long usualMillis, long leastMillis) {
+        return Math.max(leastPatienceMillis, Math.clamp(usualMillis, leastMillis, MOST_PATIENCE_MILLIS));
     }
 
     /**
-     * The node that was asked least often, is not avoided, and is nearest; or -1.
+     * The node that was asked least often, is not avoided, and is in the nearest zone; or -1. Within a zone the member's order
+     * decides until the device has found more nodes. From then on it is one of those, by lot.
      *
      * @param timesAsked is negative for a node that may not be asked now
      */
-    int best(IntToLongFunction timesAsked, long nowMillis) {
-        int unlisted = nodeCount - listedCount;
-        int lot = unlisted == 0 ? 0 : draw(unlisted);
+    int best(IntToLongFunction timesAsked, Reach reach, long nowMillis) {
+        int inOrder = spreads ? 0 : listedCount;
+        int byLot = nodeCount - inOrder;
+        int lot = byLot == 0 ? 0 : draw(byLot);
         int best = -1;
         long bestRank = Long.MAX_VALUE;
         for (int place = 0; place < nodeCount; place++) {
-            int node = place < listedCount ? place : listedCount + (place + lot) % unlisted;
+            int node = place < inOrder ? place : inOrder + (place + lot) % byLot;
             long times = timesAsked.applyAsLong(node);
             Known candidate = about(node);
             long standing = 2 * times + (nowMillis < candidate.avoidedUntilMillis ? 1 : 0);
             long distance = Math.min(candidate.roundTrip.meanMillis(UNKNOWN_ROUND_TRIP_MILLIS), MOST_PATIENCE_MILLIS);
-            long rank = standing * (MOST_PATIENCE_MILLIS + 1) + distance;
+            long zone = reach == Reach.NEAR ? Math.max(0, distance - 1) / ZONE_MILLIS : 0;
+            long rank = 2 * (standing * MOST_PATIENCE_MILLIS + zone) + (candidate.wasFound ? 0 : 1);
             if (times >= 0 && rank < bestRank) {
                 best = node;
                 bestRank = rank;

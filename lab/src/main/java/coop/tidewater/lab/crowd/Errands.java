@@ -63,12 +63,11 @@ final class Errands {
         return policies.computeIfAbsent(account, this::newPolicy);
     }
 
-    /** A device is taken to have measured its own node and a few drawn ones on an earlier visit, as the library does. */
+    /** A device is taken to have measured a few drawn nodes on an earlier visit, as the library does. */
     private FailoverPolicy newPolicy(long account) {
         var policy = new FailoverPolicy(stage.nodes(), random.nextInt());
         if (stage.hasDevice(account, timers.seconds())) {
             int home = stage.cast().homeOf((int) account);
-            policy.introduce(home, Sites.roundTripMillis(home, home));
             for (int node : Shuffles.distinct(FailoverPolicy.NODES_DRAWN, stage.nodes(), random)) {
                 policy.introduce(node, Sites.roundTripMillis(home, node));
             }

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-bzA3sV+aiYTjXR24zXqt+U6qxD1Xj44MZW5i8MuAmQM=";
+const PAGE_HASH = "sha256-3FdISbHu9ufOwYeBFdM0eHsj0MO1hy9llKcyFh0dQIQ=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

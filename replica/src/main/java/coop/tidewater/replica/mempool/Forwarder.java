@@ -101,9 +101,10 @@ public final class Forwarder {
     /**
      * A client without a receipt asks several nodes at once, and none of them can have seen the others' events yet. So each
      * hands a repeat to the same forwardee, drawn from the action itself. If they disagree about who is fit, that costs a copy.
+     * A node that lags does so with every action, since its acknowledgement comes too late to keep the client from repeating it.
      */
     Meeting meet(Outgoing action, Mempool.View view) {
-        if (!action.action.isRepeat() || action.attempts > 0) {
+        if (!(action.action.isRepeat() || sendQueue.link().isLagging()) || action.attempts > 0) {
             return Meeting.NOWHERE;
         }
         var draws = new SplittableRandom(action.item.tag());
