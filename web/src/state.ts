@@ -3,6 +3,7 @@ import { Extension } from "./access.ts";
 import { Change, Reach, ROLES, type Role } from "./actions.ts";
 import { Roster } from "./blocks.ts";
 import { Hash, Key } from "./crypto.ts";
+import { LineChain } from "./lines.ts";
 import { Usage } from "./quotas.ts";
 import { RunId } from "./run-id.ts";
 import {
@@ -100,6 +101,7 @@ const AccountFields = record({
   used: Used,
   roles: list(Membership),
   usage: Usage,
+  lines: LineChain,
 });
 const [STEWARD, FROZEN, EXTENDED] = [1n, 2n, 4n];
 

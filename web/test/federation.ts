@@ -86,6 +86,7 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
       { space: 1n, role: "invited", host: 2n },
     ],
     usage,
+    lines: { position: 99n, head: SEED },
     extension: {
       otherKeys: [labelledHash("another device")],
       board: {

@@ -25,6 +25,8 @@ const budget = (r) => ({ weight: r.varint(), memory: r.varint(), business: limit
 const reach = (r) => ({ height: r.varint(), pages: r.varint() });
 const usage = (r) => ({ second: r.varint(), memory: r.varint(), business: r.varint(), personal: r.varint(), failures: r.varint(), reserve: r.varint() });
 
+const lineChain = (r, position = r.varint()) => ({ position, head: position === 0 ? '00'.repeat(32) : r.hex() });
+
 const change = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'admit', ...candidate(r) }),
@@ -152,7 +154,7 @@ const access = (r) => ({
 
 function account(r) {
   const [key, coop, flags] = [r.hex(), r.varint(), r.octet()];
-  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r) };
+  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
   return { ...fields, access: flags & 4 ? access(r) : null };
 }
 

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.lines.BlockLines;
+import coop.tidewater.ledger.lines.SortedGroups;
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
@@ -21,7 +23,7 @@ import java.util.concurrent.ForkJoinTask;
 
 /** Turns rounds into blocks, one after the other, and holds each until it is certified. */
 final class BlockMaker {
-    record Link(Applied applied, byte[] body, Outcomes outcomes) {}
+    record Link(Applied applied, byte[] body, Outcomes outcomes, SortedGroups lines) {}
 
     private record EncodedBody(byte[] bytes, Hash hash) {
         EncodedBody(byte[] bytes) {
@@ -115,11 +117,14 @@ final class BlockMaker {
         var body = new BlockBody(convicting, entries, rules.close());
         Roster nextRoster = state.governance().roster();
 
+        List<BlockBody.Leaf> leaves = body.leaves();
+
         // These three have nothing in common. What no other thread has taken up by then, join does here.
         ForkJoinTask<Outcomes> hashing =
-                ForkJoinTask.adapt(() -> new Outcomes(body.leaves())).fork();
+                ForkJoinTask.adapt(() -> new Outcomes(leaves)).fork();
         ForkJoinTask<EncodedBody> encoding =
                 ForkJoinTask.adapt(() -> new EncodedBody(body.bytes())).fork();
+        SortedGroups lines = BlockLines.write(leaves, last.position() + 1, timeMillis, state.chains());
         Hash stateRoot = state.seal();
         EncodedBody encoded = encoding.join();
         Outcomes outcomes = hashing.join();
@@ -137,7 +142,7 @@ final class BlockMaker {
                 eventsHash,
                 nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
         newest = new Applied(header, nextRoster);
-        uncertified.addLast(new Link(newest, encoded.bytes, outcomes));
+        uncertified.addLast(new Link(newest, encoded.bytes, outcomes, lines));
         return newest;
     }
 

@@ -56,6 +56,7 @@ final class Checkpointer {
 
     private void advance(Receipts receipts, BlockMaker.Link link, Batch withBlock, Runnable save) {
         index.add(receipts);
+        vault.lines().add(receipts.block().header(), link.lines());
         if (checkpoint.followsAGap(receipts.block().header())) {
             index.addNumbers(BlockBody.of(new Block(receipts.block(), link.body())));
         }
@@ -80,6 +81,7 @@ final class Checkpointer {
                 state.anchor().header().height() - checkpoint.anchor().header().height();
         checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount());
         sinceCheckpoint.add(checkpoint.toRun());
+        vault.lines().closeVolume();
         index.closeSegment(segment -> {
             sinceCheckpoint.add(segment);
             disk.submit(sinceCheckpoint);

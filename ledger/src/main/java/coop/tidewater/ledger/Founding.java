@@ -41,7 +41,7 @@ public final class Founding implements AutoCloseable {
 
     private final Consumer<Run> sink;
     private final long timeMillis;
-    private final RecordCells accounts = new RecordCells();
+    private final RecordCells accounts = new RecordCells(Table.ACCOUNTS);
     private final List<Space> spaces = new ArrayList<>();
     private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;

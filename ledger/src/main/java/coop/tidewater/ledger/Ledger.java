@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Donor;
@@ -192,6 +193,7 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     @Override
     public void restore(Anchor snapshot, List<EpochChange> changes) {
         if (hasState()) {
+            vault.lines().closeVolume();
             sync();
         }
         // Nobody has checked the certificate that came with a block which this ledger had already.
@@ -375,6 +377,11 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
     public Optional<Receipt> receipt(Hash actionId, Toll toll) {
         return reading(() ->
                 books().index().search(actionId, height -> vault.history().receipt(height, actionId, toll)));
+    }
+
+    /** The statements' lines that it keeps. Reading them may wait for the disk. */
+    public LineSource lines() {
+        return vault.lines();
     }
 
     /** Whether a snapshot lately took this ledger past blocks whose receipts other nodes still give. */

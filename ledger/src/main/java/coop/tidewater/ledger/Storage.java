@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.lines.RecentLines;
 import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.store.Store;
@@ -8,11 +9,16 @@ import coop.tidewater.protocol.Genesis;
 import java.util.concurrent.Executor;
 
 /** The store, and all that a ledger keeps in it beside the state. It lasts while a snapshot replaces the state. */
-record Storage(Store store, WriteBehind disk, History history, SnapshotStore shelf, Pruner pruner) {
+record Storage(Store store, WriteBehind disk, History history, SnapshotStore shelf, Pruner pruner, RecentLines lines) {
     static Storage open(Genesis genesis, Store store, Executor diskThread, long maxHistoryBytes) {
         var disk = new WriteBehind(store, diskThread);
         return new Storage(
-                store, disk, new History(genesis, disk), new SnapshotStore(), new Pruner(store, disk, maxHistoryBytes));
+                store,
+                disk,
+                new History(genesis, disk),
+                new SnapshotStore(),
+                new Pruner(store, disk, maxHistoryBytes),
+                new RecentLines(store, disk, maxHistoryBytes));
     }
 
     Staging staging() {

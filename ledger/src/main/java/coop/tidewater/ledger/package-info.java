@@ -4,6 +4,7 @@
  * <pre>
  * Applying     CheckedEvent, BlockMaker, LoadedState, Applied, Affiliation; state/ holds the records, and tree/ hashes them
  * Receipts     Outcomes, Receipts, ReceiptIndex, ReceiptPages, History, Toll
+ * Statements   lines/
  * The disk     Storage, Checkpointer, Checkpoint, Cadence, Pruner; store/ is the database
  * Beginning    Founding, FoundingCoops, FoundingPosts; snapshot/ for a node that begins again
  * Checking     Audit, DivergenceException

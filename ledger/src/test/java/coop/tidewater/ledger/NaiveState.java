@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
@@ -15,10 +16,14 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -34,7 +39,9 @@ final class NaiveState implements Records {
     final List<RunRecord> runList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
+    final Map<Long, List<StatementLine>> lines = new HashMap<>();
     private Governance governance;
+    private long position;
 
     /** Copies a ledger's state out through proved reads. */
     NaiveState(Ledger ledger) {
@@ -92,6 +99,18 @@ final class NaiveState implements Records {
                 .mapToObj(number -> Town.read(ledger, query.apply(number)))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow);
+    }
+
+    /** Gives each account the lines of a block's positions, one at a time. */
+    void addLines(List<BlockBody.Leaf> leaves, long timeMillis) {
+        for (BlockBody.Leaf leaf : leaves) {
+            position++;
+            StatementLine.forEachParty(leaf, party -> {
+                StatementLine line = StatementLine.of(party, leaf, position, timeMillis);
+                lines.computeIfAbsent(party, _ -> new ArrayList<>()).add(line);
+                accounts().change(party, found -> found.withLines(found.lines().extend(line, new Encoder())));
+            });
+        }
     }
 
     Hash root() {

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.lines.SortedGroups;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.protocol.Genesis;
@@ -12,7 +13,11 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -76,7 +81,33 @@ class NaiveTwinTest {
             }
         }
         checkEverything(history, ledger);
+        checkLines(history, ledger);
         return setbacks;
+    }
+
+    /** The index has every line, and the lines explain every balance. */
+    private static void checkLines(RandomHistory history, Ledger ledger) {
+        for (long account = 0; account < history.naive.accountList.size(); account++) {
+            Account record = history.naive.accountList.get((int) account);
+            var lines = new ArrayList<StatementLine>();
+            for (LineChain chain = record.lines(); !chain.isEmpty(); ) {
+                SortedGroups volume = ledger.lines().volumeAt(chain.position()).orElseThrow();
+                LinePage page = volume.reaching(account, chain.position())
+                        .orElseThrow()
+                        .page()
+                        .through(chain.position());
+                for (StatementLine line : page.open(chain).reversed()) {
+                    lines.addFirst(line);
+                    if (line.number() != StatementLine.NOT_SIGNED) {
+                        assertThat(volume.positionOf(account, line.number())).hasValue(line.position());
+                    }
+                }
+                chain = page.before();
+            }
+            assertThat(lines).isEqualTo(history.naive.lines.getOrDefault(account, List.of()));
+            assertThat(lines.stream().mapToLong(StatementLine::change).sum())
+                    .isEqualTo(record.balance() - (account < Town.MEMBERS ? Town.BALANCE : 0));
+        }
     }
 
     static void checkEverything(RandomHistory history, Ledger ledger) {

@@ -61,6 +61,7 @@ final class RandomHistory {
                 rules.apply(action).ifPresent(outcome -> step.entries.add(new BlockBody.Entry(action, outcome)));
             }
             rules.close();
+            naive.addLines(new BlockBody(List.of(), step.entries).leaves(), town.nowMillis());
             steps.add(new Step(step.timeMillis, step.actions, step.entries, naive.root()));
         }
     }

@@ -19,7 +19,7 @@ import java.util.function.LongFunction;
 
 /** What things cost. A price of memory is about what a node's heap holds for the thing, with its cell and its two trees. */
 public final class Prices {
-    public static final long ACCOUNT_BYTES = 320;
+    public static final long ACCOUNT_BYTES = 360;
     public static final long SPACE_BYTES = 448;
     public static final long NUMBER_PAGE_BYTES = 848;
 
@@ -43,6 +43,11 @@ public final class Prices {
 
     private static final long TRUSTEE_BYTES = 4 + KEY_BYTES;
     private static final long MANDATE_BYTES = 80;
+
+    /** A statement's line with the hash before it, without its reference. A batch's payer has many lines to one hash. */
+    private static final long LINE_DISK_BYTES = 56;
+
+    private static final long PAYERS_ROW_DISK_BYTES = 16;
 
     private Prices() {}
 
@@ -98,7 +103,21 @@ public final class Prices {
     /** About what a node's disk holds for an action. */
     public static long diskBytes(Action action) {
         return action.bytes().length
-                + (action.operation() instanceof Operation.Publish ? POST_DISK_BYTES : ENTRY_DISK_BYTES);
+                + (action.operation() instanceof Operation.Publish ? POST_DISK_BYTES : ENTRY_DISK_BYTES)
+                + lineBytes(action);
+    }
+
+    private static long lineBytes(Action action) {
+        if (action.operation() instanceof Operation.PayBatch batch) {
+            long nameBytes = batch.run().name().getBytes(UTF_8).length;
+            return LINE_DISK_BYTES + batch.payments() * (LINE_DISK_BYTES + PAYERS_ROW_DISK_BYTES + 2 * nameBytes);
+        }
+        Optional<Operation.Credit> credit = action.credit();
+        if (credit.isEmpty()) {
+            return LINE_DISK_BYTES;
+        }
+        String reference = credit.get().reference();
+        return 2 * (LINE_DISK_BYTES + (reference.isEmpty() ? 0 : reference.getBytes(UTF_8).length));
     }
 
     static Quota allowanceFor(Operation operation) {

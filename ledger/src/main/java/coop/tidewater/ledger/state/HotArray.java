@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * touched, over those of the blocks that are not yet certified, over the certified ones. Readers see only the last.
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
-    private static final int USUAL_RECORD_BYTES = 96;
+    private static final int USUAL_RECORD_BYTES = 128;
     private static final int LONG_RECORD_BYTES = 256;
     /** More records than this are decoded, or encoded and hashed, in slices, side by side, so that idle processors shorten the wait for a block. */
     private static final int SLICE_RECORDS = 2048;
@@ -50,7 +50,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private final Table table;
     private final Function<Decoder, T> decode;
     private final TrailingTree tree = new TrailingTree();
-    private final RecordCells certified = new RecordCells();
+    private final RecordCells certified;
     private final Deque<Run> uncertifiedNewestFirst = new ArrayDeque<>();
     private Map<Long, Touched> touched = new HashMap<>();
     /** The rules come back to one record several times in a row. */
@@ -63,6 +63,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     HotArray(Store store, Table table, Function<Decoder, T> decode) {
         this.table = table;
         this.decode = decode;
+        this.certified = new RecordCells(table);
         store.scan(table, records -> {
             if (records.size() > 0 && records.key(records.size() - 1) != certified.size() + records.size() - 1L) {
                 throw new NotHeldException("its state");

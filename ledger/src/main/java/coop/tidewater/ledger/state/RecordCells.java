@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.state;
 
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,12 +12,20 @@ import java.util.function.IntToLongFunction;
 /** An array of encoded records. Most fit in a cell, and are overwritten in place; the few long ones lie beside. */
 public final class RecordCells {
     private static final int CELL_BYTES = 96;
+    /** An account ends with the chain over its lines. */
+    private static final int ACCOUNT_CELL_BYTES = 136;
     /** A cell starts with its record's length, or with this. */
     private static final byte ELSEWHERE = -1;
 
-    private final Cells cells = new Cells(CELL_BYTES);
+    private final int cellBytes;
+    private final Cells cells;
     private final Map<Integer, byte[]> longRecords = new HashMap<>();
     private int size;
+
+    public RecordCells(Table table) {
+        this.cellBytes = table == Table.ACCOUNTS ? ACCOUNT_CELL_BYTES : CELL_BYTES;
+        this.cells = new Cells(cellBytes);
+    }
 
     public int size() {
         return size;
@@ -29,7 +38,7 @@ public final class RecordCells {
         byte length = chunk[start - 1];
         return length == ELSEWHERE
                 ? Objects.requireNonNull(longRecords.get(cell))
-                : Arrays.copyOfRange(chunk, start, start + length);
+                : Arrays.copyOfRange(chunk, start, start + Byte.toUnsignedInt(length));
     }
 
     /** Only for speed. Numbers that have no record are passed over. */
@@ -58,7 +67,7 @@ public final class RecordCells {
         }
         byte[] chunk = cells.chunk(cell);
         int offset = cells.offset(cell);
-        if (length >= CELL_BYTES) {
+        if (length >= cellBytes) {
             chunk[offset] = ELSEWHERE;
             longRecords.put(cell, Arrays.copyOfRange(source, start, start + length));
             return;

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
@@ -25,6 +26,7 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -176,6 +178,21 @@ public final class State implements Records {
         if (action.operation() instanceof Operation.PayBatch batch) {
             batch.rows().forEach(row -> recipients.accept(row.recipient()));
         }
+    }
+
+    /** The chains over the accounts' lines, in the open block. */
+    public BlockLines.Chains chains() {
+        return new BlockLines.Chains() {
+            @Override
+            public LineChain get(long account) {
+                return accounts.get(account).orElseThrow().lines();
+            }
+
+            @Override
+            public void set(long account, LineChain chain) {
+                accounts.change(account, found -> found.withLines(chain));
+            }
+        };
     }
 
     /** Closes the open block, and gives its state root. */

@@ -14,6 +14,8 @@ public enum Table {
     POST_PAGES,
     POST_PAGE_ROOTS,
     RECEIPT_INDEX,
+    LINE_SHEETS,
+    LINE_VOLUMES,
 
     // As of the last certified block:
     POST_BODIES,

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-3FdISbHu9ufOwYeBFdM0eHsj0MO1hy9llKcyFh0dQIQ=";
+const PAGE_HASH = "sha256-G0Yc2g7tLfy6gFv9z4oNeZa5Mquwkkmsw/ch/wVCLxQ=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

@@ -24,13 +24,20 @@ import java.util.regex.Pattern;
 
 /** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
 public sealed interface Operation {
-    /** @param isIssued the credits are new, and do not come from the signer */
-    record Credit(long recipient, long amount, boolean isIssued) {}
+    /** A movement of credits. Statements are made of these, so no rule may change a balance in any other way. */
+    record Credit(long payer, long recipient, long amount, String reference) {
+        /** The payer of credits that are new. */
+        public static final long NOBODY = -1;
+
+        public boolean isIssued() {
+            return payer == NOBODY;
+        }
+    }
 
     void encode(Encoder out);
 
     /** What it pays into an account, if it succeeds. */
-    default Optional<Credit> credit() {
+    default Optional<Credit> credit(long signer) {
         return Optional.empty();
     }
 
@@ -87,8 +94,8 @@ public sealed interface Operation {
         }
 
         @Override
-        public Optional<Credit> credit() {
-            return Optional.of(new Credit(recipient, amount, false));
+        public Optional<Credit> credit(long signer) {
+            return Optional.of(new Credit(signer, recipient, amount, reference));
         }
 
         @Override
@@ -152,8 +159,8 @@ public sealed interface Operation {
         }
 
         @Override
-        public Optional<Credit> credit() {
-            return Optional.of(new Credit(recipient, amount, false));
+        public Optional<Credit> credit(long signer) {
+            return Optional.of(new Credit(payer, recipient, amount, name));
         }
 
         @Override
@@ -267,9 +274,9 @@ public sealed interface Operation {
      */
     record Enact(long proposal, Change change) implements Operation {
         @Override
-        public Optional<Credit> credit() {
+        public Optional<Credit> credit(long signer) {
             return change instanceof Change.Issue(long recipient, long amount)
-                    ? Optional.of(new Credit(recipient, amount, true))
+                    ? Optional.of(new Credit(Credit.NOBODY, recipient, amount, ""))
                     : Optional.empty();
         }
 

@@ -34,8 +34,10 @@ public sealed interface Transaction permits Action, Payment, Ruling {
     /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
     default Optional<Operation.Credit> credit() {
         return switch (this) {
-            case Action action -> action.operation().credit();
-            case Payment payment -> Optional.of(new Operation.Credit(payment.recipient(), payment.amount(), false));
+            case Action action -> action.operation().credit(action.signer());
+            case Payment payment ->
+                Optional.of(
+                        new Operation.Credit(payment.payer(), payment.recipient(), payment.amount(), payment.run()));
             case Ruling _ -> Optional.empty();
         };
     }

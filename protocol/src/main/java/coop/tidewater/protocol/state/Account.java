@@ -3,6 +3,7 @@ package coop.tidewater.protocol.state;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.quota.Usage;
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -24,6 +25,7 @@ public record Account(
         UsedNumbers used,
         Roles roles,
         Usage usage,
+        LineChain lines,
         Optional<Access> extended)
         implements StateRecord {
     private static final int STEWARD = 1;
@@ -32,12 +34,30 @@ public record Account(
 
     public static Account member(PublicKey key, int coop, long balance) {
         return new Account(
-                key, coop, false, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE, Optional.empty());
+                key,
+                coop,
+                false,
+                false,
+                balance,
+                UsedNumbers.none(),
+                Roles.NONE,
+                Usage.NONE,
+                LineChain.EMPTY,
+                Optional.empty());
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
         return new Account(
-                key, coop, true, false, balance, UsedNumbers.none(), Roles.NONE, Usage.NONE, Optional.empty());
+                key,
+                coop,
+                true,
+                false,
+                balance,
+                UsedNumbers.none(),
+                Roles.NONE,
+                Usage.NONE,
+                LineChain.EMPTY,
+                Optional.empty());
     }
 
     public Optional<Role> roleIn(long space) {
@@ -54,31 +74,35 @@ public record Account(
 
     public Account withAccess(Access access) {
         Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
-        return new Account(access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, kept);
+        return new Account(access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, extended);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, extended);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, extended);
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, extended);
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended);
+    }
+
+    public Account withLines(LineChain newLines) {
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles, usage, extended);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, extended);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended);
     }
 
     public static Account decode(Decoder in) {
@@ -94,6 +118,7 @@ public record Account(
                 UsedNumbers.decode(in),
                 Roles.decode(in),
                 Usage.decode(in),
+                LineChain.decode(in),
                 (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty());
     }
 
@@ -104,6 +129,7 @@ public record Account(
         used.encode(out.varint(coop).octet(flags).varint(balance));
         roles.encode(out);
         usage.encode(out);
+        lines.encode(out);
         if (extended.isPresent()) {
             extended.get().encode(out);
         }

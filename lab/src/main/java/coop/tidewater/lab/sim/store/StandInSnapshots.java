@@ -32,7 +32,7 @@ final class StandInSnapshots {
     private static final int ACTIONS_PER_PAGE = 2_560;
     private static final long LONG_ABSENCE_ACTIONS = 48_000_000;
     private static final int MAX_PAGES_ASKED = 256;
-    private static final byte[] PIECE = new byte[62_000];
+    private static final byte[] PIECE = new byte[100_000];
 
     private final Deque<Anchor> shelfNewestFirst = new ArrayDeque<>();
     private final Set<PieceId> lacking = new HashSet<>();

@@ -1,0 +1,46 @@
+package coop.tidewater.ledger.lines;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** Makes one volume of several that follow one another without a gap. */
+public final class GroupMerge {
+    private record Cursor(LineGroup group, Iterator<LineGroup> rest) implements Comparable<Cursor> {
+        @Override
+        public int compareTo(Cursor other) {
+            return group.account() != other.group.account()
+                    ? Long.compare(group.account(), other.group.account())
+                    : Long.compare(group.after(), other.group.after());
+        }
+    }
+
+    private GroupMerge() {}
+
+    /** An account's short groups become one, which saves all but one of their hashes. */
+    public static void merge(List<SortedGroups> volumes, Consumer<LineGroup> out) {
+        var cursors = new PriorityQueue<Cursor>();
+        volumes.forEach(volume -> advance(volume.groups(), cursors));
+        LineGroup open = null;
+        for (Cursor cursor; (cursor = cursors.poll()) != null; advance(cursor.rest, cursors)) {
+            if (open == null) {
+                open = cursor.group;
+            } else if (open.account() == cursor.group.account() && open.page().lines().length < LineGroup.FULL_BYTES) {
+                open = open.followedBy(cursor.group);
+            } else {
+                out.accept(open);
+                open = cursor.group;
+            }
+        }
+        if (open != null) {
+            out.accept(open);
+        }
+    }
+
+    private static void advance(Iterator<LineGroup> groups, PriorityQueue<Cursor> cursors) {
+        if (groups.hasNext()) {
+            cursors.add(new Cursor(groups.next(), groups));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package coop.tidewater.ledger.lines;
+
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The lines that a node keeps, of all accounts: a volume on the disk for each checkpoint, and one in memory for each block
+ * since. The ledger's writer only hands blocks over; they are merged and saved on the disk's thread. Any thread may read.
+ *
+ * <p>A snapshot leaves a gap, which is not filled: the archives and the other nodes have those lines.
+ */
+public final class RecentLines implements LineSource {
+    /** A volume's directory has the first of these keys, and its sheets the others. */
+    private static final int KEYS_PER_VOLUME = 1 << 20;
+
+    /** It has the lines of the positions above {@code after}, up to the block at that height. */
+    private record Saved(long after, long height, long bytes) {
+        static Saved decode(Decoder in) {
+            return new Saved(in.varint(), in.varint(), in.varint());
+        }
+
+        void encode(Encoder out) {
+            out.varint(after).varint(height).varint(bytes);
+        }
+    }
+
+    private record Unsaved(BlockHeader block, SortedGroups lines) {}
+
+    private final Store store;
+    private final WriteBehind disk;
+    private final long maxBytes;
+    /** Both are by their last position. */
+    private final NavigableMap<Long, Saved> saved = new ConcurrentSkipListMap<>();
+
+    private final NavigableMap<Long, Unsaved> unsaved = new ConcurrentSkipListMap<>();
+    /** The writer's: the blocks of the next volume. */
+    private List<Unsaved> open = new ArrayList<>();
+    /** The disk thread's. */
+    private long savedBytes;
+
+    public RecentLines(Store store, WriteBehind disk, long maxBytes) {
+        this.store = store;
+        this.disk = disk;
+        this.maxBytes = maxBytes;
+        store.scan(Table.LINE_VOLUMES, volumes -> {
+            for (int i = 0; i < volumes.size(); i++) {
+                note(Decoder.whole(volumes.value(i), Saved::decode), volumes.key(i));
+            }
+        });
+    }
+
+    /** To be called before readers see the block. */
+    public void add(BlockHeader block, SortedGroups lines) {
+        if (block.actionCount() == 0) {
+            return;
+        }
+        if (!open.isEmpty() && open.getLast().block.position() + 1 != block.firstPosition()) {
+            closeVolume();
+        }
+        open.add(new Unsaved(block, lines));
+        unsaved.put(block.position(), open.getLast());
+    }
+
+    /** To be called before a checkpoint is submitted, since a start makes again only the lines after the last. */
+    public void closeVolume() {
+        List<Unsaved> blocks = open;
+        if (!blocks.isEmpty()) {
+            open = new ArrayList<>();
+            disk.then(_ -> save(blocks));
+        }
+    }
+
+    private void save(List<Unsaved> blocks) {
+        long after = blocks.getFirst().block.firstPosition() - 1;
+        BlockHeader last = blocks.getLast().block;
+        if (!saved.containsKey(last.position())) {
+            var writer = new SheetWriter();
+            GroupMerge.merge(blocks.stream().map(Unsaved::lines).toList(), writer);
+            SheetWriter.Written written = writer.finish();
+            var volume = new Saved(after, last.height(), writer.sizeBytes());
+            var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);
+            long key = last.height() * KEYS_PER_VOLUME;
+            run.add(key, SheetDirectory.encode(written.entries()));
+            written.sheets().forEach(sheet -> run.add(key + run.size(), sheet));
+            store.write(List.of(run.build(), Run.of(Table.LINE_VOLUMES, last.position(), volume::encode)));
+            note(volume, last.position());
+        }
+        blocks.forEach(each -> unsaved.remove(each.block.position(), each));
+    }
+
+    /** Drops the oldest volumes while they are over the limit, but none that reaches above this height. */
+    public void prune(long releasedHeight) {
+        disk.then(_ -> {
+            while (savedBytes > maxBytes && saved.firstEntry().getValue().height <= releasedHeight) {
+                Map.Entry<Long, Saved> oldest = saved.pollFirstEntry();
+                savedBytes -= oldest.getValue().bytes;
+                store.write(List.of(Run.of(Table.LINE_VOLUMES, oldest.getKey(), new byte[0])));
+                store.forgetBelow(Table.LINE_SHEETS, (oldest.getValue().height + 1) * KEYS_PER_VOLUME);
+            }
+        });
+    }
+
+    private void note(Saved volume, long lastPosition) {
+        saved.put(lastPosition, volume);
+        savedBytes += volume.bytes;
+    }
+
+    /** Memory comes first, since a block leaves it only after its volume is saved. */
+    @Override
+    public Optional<SortedGroups> volumeAt(long position) {
+        return Optional.ofNullable(unsaved.ceilingEntry(position))
+                .map(Map.Entry::getValue)
+                .filter(recent -> recent.block.firstPosition() <= position)
+                .map(Unsaved::lines)
+                .or(() -> Optional.ofNullable(saved.ceilingEntry(position))
+                        .map(Map.Entry::getValue)
+                        .filter(volume -> volume.after < position)
+                        .flatMap(volume -> read(volume.height * KEYS_PER_VOLUME)));
+    }
+
+    /** A sheet that has been pruned meanwhile reads as empty. */
+    private Optional<SortedGroups> read(long key) {
+        return store.get(Table.LINE_SHEETS, key)
+                .map(directory -> new SheetDirectory(
+                        SheetDirectory.decode(directory),
+                        sheet -> new LineSheet(
+                                store.get(Table.LINE_SHEETS, key + 1 + sheet).orElse(new byte[0]))));
+    }
+}
