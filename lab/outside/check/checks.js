@@ -187,9 +187,15 @@ export const checks = {
     const spent = new Map();
     for (const { action, encoded } of history.order) spent.set(action.signer, (spent.get(action.signer) ?? 0) + encoded.length);
     const everFrozen = history.order.map(({ action }) => action.operation.change ?? action.operation).filter(({ frozen }) => frozen);
+    const [model, everLocked] = [new Model(), new Set()];
+    for (const { placed } of replay(history, model)) {
+      const { account, kind } = placed.action.operation;
+      const access = ['vote', 'recover'].includes(kind) && model.accessOf(account, placed.block.time);
+      if (access?.keys?.some((key) => !access.empowers(key))) everLocked.add(account);
+    }
     const deserves = {
       'over-quota': (account) => spent.get(account) > FAILURES.bytes - LONGEST_ACTION_BYTES,
-      frozen: (account) => everFrozen.some((change) => change.account === account),
+      frozen: (account) => everLocked.has(account) || everFrozen.some((change) => change.account === account),
     };
     for (const problem of history.all('last').length > 0 ? history.honest('problem') : []) {
       if (deserves[problem.code]?.(history.sent.get(problem.submitted).account) === false) yield problem;
