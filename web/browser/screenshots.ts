@@ -1,5 +1,6 @@
 /** Takes the README's pictures. */
 import { expect } from "@playwright/test";
+import { salted } from "../src/index.ts";
 import { Crowd } from "./crowd.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
@@ -14,9 +15,13 @@ test("pictures", async ({ browser, network }) => {
   await steward.act({
     kind: "post",
     space: 0n,
-    body: Buffer.from("The roof is mended. Thanks to all who held the ladder."),
+    body: salted(Buffer.from("The roof is mended. Thanks to all who held the ladder.")),
   });
-  await bob.act({ kind: "post", space: 0n, body: Buffer.from("The beans are up! Work day on Saturday at ten.") });
+  await bob.act({
+    kind: "post",
+    space: 0n,
+    body: salted(Buffer.from("The beans are up! Work day on Saturday at ten.")),
+  });
 
   const alice = await Person.arrive(browser, network, { key: "alice", viewport: { width: 1000, height: 560 } });
   await alice.pay("1-95", 25);

@@ -202,6 +202,7 @@ const REFUSALS: Partial<Record<Verdict, string>> = {
   "too many spaces": "That member is in as many spaces as one can be.",
   "too many invitations": "That member has too many invitations waiting.",
   "not the author": "Only its author can erase a post.",
+  "authorship unproved": "That post has just been archived. Erase it once more.",
   "already erased": "That post was erased already.",
   "no vote": "This device has no vote on that.",
   "vote open": "No device can be added while a vote on the account is open.",

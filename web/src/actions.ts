@@ -1,12 +1,12 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 import { Motion } from "./access.ts";
 import { Seat } from "./blocks.ts";
-import { BlsSignature, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
+import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget } from "./quotas.ts";
 import { Name, RunId } from "./run-id.ts";
 import {
-  bytes,
+  type Codec,
   choice,
   concat,
   type Decoded,
@@ -15,6 +15,7 @@ import {
   list,
   mapped,
   octet,
+  optional,
   plusOne,
   record,
   text,
@@ -27,6 +28,10 @@ export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
 export const MAX_REFERENCE_BYTES = 64;
 export const BATCH_ROWS = 256;
+export const SALT_BYTES = 16;
+export const PAGE_LEVELS = 8;
+export const VOLUME_LEVELS = 18;
+const Salt = fixed(SALT_BYTES);
 const VERSION = 1;
 
 export const ROLES = ["invited", "member", "moderator", "admin"] as const;
@@ -65,11 +70,46 @@ const spaceName = where(
   (name) => new TextEncoder().encode(name).length <= MAX_SPACE_NAME_BYTES,
   `a space's name may take at most ${MAX_SPACE_NAME_BYTES} bytes`,
 );
-const postBody = where(
-  bytes,
-  (body) => body.length >= 1 && body.length <= MAX_POST_BYTES,
+const textBytes = where(
+  varint,
+  (length) => length >= 1n && length <= MAX_POST_BYTES,
   `a post must take 1 to ${MAX_POST_BYTES} bytes`,
 );
+
+/** A post travels with its salt and its text. It is signed, and kept in blocks, with only their hash, so that they can be erased. */
+export type PostBody =
+  { readonly salt: Uint8Array; readonly text: Uint8Array } | { readonly textBytes: bigint; readonly hash: Uint8Array };
+
+const PostBody: Codec<PostBody> = {
+  read(reader) {
+    const length = textBytes.read(reader);
+    return flag.read(reader)
+      ? { salt: Salt.read(reader), text: fixed(Number(length)).read(reader) }
+      : { textBytes: length, hash: Hash.read(reader) };
+  },
+  encode: (body) =>
+    "text" in body
+      ? concat(textBytes.encode(BigInt(body.text.length)), flag.encode(true), Salt.encode(body.salt), body.text)
+      : concat(textBytes.encode(body.textBytes), flag.encode(false), Hash.encode(body.hash)),
+};
+
+export const salted = (text: Uint8Array): PostBody => ({
+  salt: crypto.getRandomValues(new Uint8Array(SALT_BYTES)),
+  text,
+});
+
+export const Post = record({ space: varint, author: varint, time: varint, previous: plusOne, bodyHash: Hash });
+
+/** Who wrote a post that nodes may have dropped. `queries.erasure` gives it. */
+const Authorship = record({
+  record: Post,
+  path: where(
+    Path,
+    ({ length }) => length === PAGE_LEVELS || length === VOLUME_LEVELS,
+    "an erasure's path leads to a page or a volume",
+  ),
+});
+
 const publicAddress = where(
   text,
   (address) => address.length <= 100 && /^(https?:\/\/([a-z0-9.-]+|\[[0-9a-f:]+\])(:[0-9]{1,5})?)?$/.test(address),
@@ -90,8 +130,8 @@ const AnyOperation = union({
   join: [6, { space: varint }],
   leave: [7, { space: varint }],
   setRole: [8, { space: varint, member: varint, role: grantedRole }],
-  post: [9, { space: varint, body: postBody }],
-  erase: [10, { post: varint }],
+  post: [9, { space: varint, body: PostBody }],
+  erase: [10, { post: varint, proof: optional(Authorship) }],
   appointSteward: [11, { newKey: NewKey }],
   propose: [12, { change: Change }],
   approve: [13, { proposal: varint, change: Change }],
@@ -148,11 +188,22 @@ export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation
 
 export async function signAction(network: Uint8Array, key: Signer, intention: Intention): Promise<Action> {
   const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention };
-  const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(unsigned)));
+  const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(bare(unsigned))));
   return { ...unsigned, signature };
 }
 
-export const actionId = (action: Action) => hash(Action.encode(action));
+/** The action as it is signed and as blocks hold it: a post without its body. */
+export function bare<A extends { readonly operation: Operation }>(action: A): A {
+  const { operation } = action;
+  if (operation.kind !== "post" || !("text" in operation.body)) return action;
+  const { salt, text } = operation.body;
+  return {
+    ...action,
+    operation: { ...operation, body: { textBytes: BigInt(text.length), hash: hash(concat(salt, text)) } },
+  };
+}
+
+export const actionId = (action: Action) => hash(Action.encode(bare(action)));
 
 const FIRST_VERDICTS = [
   "done",
@@ -192,6 +243,7 @@ const FIRST_VERDICTS = [
   "not an archive",
   "beyond the history",
   "coop has an archive",
+  "authorship unproved",
 ] as const;
 const ACCESS_VERDICTS = [
   "no vote",

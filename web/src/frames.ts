@@ -32,6 +32,7 @@ export const PROBLEMS = [
   "outcome-unknown",
   "frozen",
   "over-quota",
+  "archived",
 ] as const;
 export type ProblemName = (typeof PROBLEMS)[number];
 

@@ -21,6 +21,7 @@ export {
   type Outcome,
   type Role,
   type Row,
+  salted,
   signAction,
   type Verdict,
 } from "./actions.ts";

@@ -1,8 +1,20 @@
 /** What can be asked of the state, and how each answer is checked against the question (PROTOCOL.md, section 6). */
+import { type Operation, PAGE_LEVELS, Post, SALT_BYTES, VOLUME_LEVELS } from "./actions.ts";
 import type { Header } from "./blocks.ts";
 import { Hash, hash, included, labelledHash, Path } from "./crypto.ts";
 import { Coop } from "./quotas.ts";
-import { Account, Governance, isUsedOrRetired, NumberPage, Post, RunRecord, Space, type WholePost } from "./state.ts";
+import {
+  Account,
+  Erasures,
+  Governance,
+  isErased,
+  isUsedOrRetired,
+  NumberPage,
+  POSTS_PER_ERASURES,
+  RunRecord,
+  Space,
+  type WholePost,
+} from "./state.ts";
 import { prove } from "./unproved.ts";
 import { bytes, type Codec, type Decoded, decode, equal, hasBit, list, record, text, union, varint } from "./wire.ts";
 
@@ -15,8 +27,12 @@ export const Summary = record({
   coops: Extent,
   numberPages: Extent,
   runs: Extent,
+  erasures: Extent,
+  releasedVolumes: varint,
 });
 export type Summary = Decoded<typeof Summary>;
+
+export type ArrayName = Exclude<keyof Summary, "releasedVolumes">;
 
 export const stateRoot = (summary: Summary) => labelledHash("commons/state/1", Summary.encode(summary));
 
@@ -63,6 +79,11 @@ export const queries = {
   post: (number: bigint): Query<WholePost | undefined> => ({
     question: { kind: "post", number },
     answer: (leaves) => leaves.post(number),
+  }),
+  /** The operation that erases a post. Once the post is archived, it must prove who wrote it. */
+  erasure: (number: bigint): Query<Operation> => ({
+    question: { kind: "post", number },
+    answer: (leaves) => leaves.erasure(number),
   }),
   newestPost: (space: bigint): Query<WholePost | undefined> => ({
     question: { kind: "newestPost", number: space },
@@ -122,7 +143,7 @@ class Leaves {
 
   constructor(private readonly proof: StateProof) {}
 
-  lookUp<T>(array: keyof Summary, number: bigint, codec: Codec<T>): T | undefined {
+  lookUp<T>(array: ArrayName, number: bigint, codec: Codec<T>): T | undefined {
     const { count, root } = this.proof.summary[array];
     if (number >= count) return undefined;
     const leaf = this.proof.leaves[this.#taken++];
@@ -136,10 +157,21 @@ class Leaves {
 
   post(number: bigint): WholePost | undefined {
     const post = this.lookUp("posts", number, Post);
-    if (!post?.bodyHash) return post && { ...post, number, body: undefined };
+    if (!post) return undefined;
+    const erasures = this.lookUp("erasures", number / POSTS_PER_ERASURES, Erasures);
+    if (erasures && isErased(erasures, number)) return { ...post, number, text: undefined };
     prove(equal(hash(this.proof.body), post.bodyHash), "body", "the post's words have been changed");
     this.#bodyTaken = true;
-    return { ...post, number, body: this.proof.body };
+    return { ...post, number, text: this.proof.body.subarray(SALT_BYTES) };
+  }
+
+  /** With as much of the post's path as can no longer change. */
+  erasure(post: bigint): Operation {
+    const found = this.post(post);
+    const { count } = this.proof.summary.posts;
+    const levels = [VOLUME_LEVELS, PAGE_LEVELS].find((each) => post >> BigInt(each) < count >> BigInt(each));
+    const path = this.proof.leaves[0]?.path.slice(0, levels);
+    return { kind: "erase", post, proof: found && levels && path ? { record: found, path } : undefined };
   }
 
   requireSpent(): void {

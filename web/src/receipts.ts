@@ -1,5 +1,5 @@
 /** Receipts, and the files that carry them (PROTOCOL.md, section 5). */
-import { Action, creditOf, Outcome } from "./actions.ts";
+import { Action, bare, creditOf, Outcome } from "./actions.ts";
 import { CertifiedHeader, EpochChange, Genesis } from "./blocks.ts";
 import { Hash, Path } from "./crypto.ts";
 import { bytes, type Decoded, decode, list, mapped, record, text, union, varint, where } from "./wire.ts";
@@ -36,7 +36,7 @@ export function entryOf(transaction: Uint8Array, receipt: Receipt): AnyEntry {
 
 export function transactionOf(entry: AnyEntry): Uint8Array {
   if ("ruling" in entry) return Ruling.encode(entry.ruling);
-  return "payment" in entry ? Payment.encode(entry.payment) : Action.encode(entry.action);
+  return "payment" in entry ? Payment.encode(entry.payment) : Action.encode(bare(entry.action));
 }
 
 export const AnyEntry = mapped(

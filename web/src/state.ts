@@ -1,8 +1,8 @@
 /** The records that a read can prove (PROTOCOL.md, section 6). */
 import { Extension } from "./access.ts";
-import { Change, Reach, ROLES, type Role } from "./actions.ts";
+import { Change, type Post, Reach, ROLES, type Role } from "./actions.ts";
 import { Roster } from "./blocks.ts";
-import { Hash, Key } from "./crypto.ts";
+import { Key } from "./crypto.ts";
 import { LineChain } from "./lines.ts";
 import { Usage } from "./quotas.ts";
 import { RunId } from "./run-id.ts";
@@ -12,8 +12,8 @@ import {
   concat,
   type Decoded,
   flag,
+  hasBit,
   list,
-  optional,
   plusOne,
   record,
   text,
@@ -138,16 +138,24 @@ export const Space = record({
 });
 export type Space = Decoded<typeof Space>;
 
-export const Post = record({
-  space: varint,
-  author: varint,
-  time: varint,
-  previous: plusOne,
-  bodyHash: optional(Hash),
-});
+export const POSTS_PER_ERASURES = 65_536n;
+const BITMAP_BYTES = 8192;
 
-/** A post with its number and its body, which is missing once the post is erased. */
-export type WholePost = Decoded<typeof Post> & { readonly number: bigint; readonly body: Uint8Array | undefined };
+/** Which of 65,536 posts are erased: their places, two bytes each, or else a bit for every one. */
+export const Erasures = where(
+  bytes,
+  ({ length }) => length % 2 === 0 && length <= BITMAP_BYTES,
+  "the erasures are malformed",
+);
+
+export function isErased(erasures: Uint8Array, post: bigint): boolean {
+  const place = Number(post % POSTS_PER_ERASURES);
+  if (erasures.length === BITMAP_BYTES) return hasBit(erasures, place);
+  return erasures.some((high, at) => at % 2 === 0 && high === place >> 8 && erasures[at + 1] === (place & 0xff));
+}
+
+/** A post with its number and its text, which is missing once the post is erased. */
+export type WholePost = Decoded<typeof Post> & { readonly number: bigint; readonly text: Uint8Array | undefined };
 
 export const Governance = record({
   roster: Roster,

@@ -1,7 +1,7 @@
 /** A whole network's secret keys in one place, so that tests can have anything certified, true or not. */
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { type Action, actionId, type Operation, Outcome, signAction } from "../src/actions.ts";
+import { type Action, actionId, type Operation, Outcome, Post, SALT_BYTES, signAction } from "../src/actions.ts";
 import {
   blockHash,
   type CertifiedHeader,
@@ -15,10 +15,10 @@ import {
   supermajority,
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
-import { type StateProof, type Summary, stateRoot } from "../src/queries.ts";
+import { type ArrayName, type StateProof, type Summary, stateRoot } from "../src/queries.ts";
 import { Coop } from "../src/quotas.ts";
 import { Payment, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";
-import { Account, Governance, NumberPage, Post, RunRecord, Space } from "../src/state.ts";
+import { Account, Erasures, Governance, NumberPage, RunRecord, Space } from "../src/state.ts";
 import { concat } from "../src/wire.ts";
 
 export const SEED = new Uint8Array(32).fill(1);
@@ -57,7 +57,10 @@ const RUNS = [
   { payer: 1n, id: { name: "August", rows: 300n, root: SEED }, unpaid: Uint8Array.of(2), left: 0n, right: 0n },
 ];
 
-function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
+export const SALT = new Uint8Array(SALT_BYTES).fill(5);
+const bodyOf = (text: string) => concat(SALT, utf8(text));
+
+function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
   const used = {
     retiredBelow: 1n,
     stretches: [{ length: 6n, page: 0n, bytes: 3n }],
@@ -124,8 +127,8 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
     spaces: [Space.encode({ name: "Garden", open: true, members: 3n, admins: 3n, posts: 2n, newestPost: 1n })],
     posts: [
-      Post.encode({ ...post, previous: undefined, bodyHash: undefined }),
-      Post.encode({ ...post, previous: 0n, bodyHash: hash(utf8("The beans are up")) }),
+      Post.encode({ ...post, previous: undefined, bodyHash: hash(bodyOf("The beans are sown")) }),
+      Post.encode({ ...post, previous: 0n, bodyHash: hash(bodyOf("The beans are up")) }),
     ],
     governance: [Governance.encode({ roster, supply: 2n ** 60n + 31n, operators, ...council })],
     coops: [
@@ -133,6 +136,7 @@ function smallState(roster: Roster): Record<keyof Summary, Uint8Array[]> {
     ],
     numberPages: [NumberPage.encode([{ from: 2n, until: 5n }])],
     runs: RUNS.map(RunRecord.encode),
+    erasures: [Erasures.encode(Uint8Array.of(0, 0))],
   };
 }
 
@@ -148,7 +152,7 @@ export class Federation {
       name,
       { count: BigInt(records.length), root: tree(records).root },
     ]);
-    this.#summary = Object.fromEntries(extents);
+    this.#summary = { ...Object.fromEntries(extents), releasedVolumes: 0n };
     const discipline = { suspends: true, gatherMillis: 2_000n, intervalMillis: 60_000n };
     this.genesis = { name: "Vectors", roster, time: TIME, ...discipline, stateRoot: stateRoot(this.#summary) };
     this.network = networkId(this.genesis);
@@ -205,11 +209,11 @@ export class Federation {
     return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, genesis, changes, entry });
   }
 
-  proof(lookUps: [keyof Summary, number][], body = ""): StateProof {
+  proof(lookUps: [ArrayName, number][], body = ""): StateProof {
     const leaves = lookUps.map(([array, index]) => ({
       record: this.#state[array][index] as Uint8Array,
       path: tree(this.#state[array], index).path,
     }));
-    return { summary: this.#summary, leaves, body: utf8(body) };
+    return { summary: this.#summary, leaves, body: body ? bodyOf(body) : new Uint8Array() };
   }
 }

@@ -92,5 +92,5 @@ function summary(value: Found): string {
   if ("balance" in value) return `balance ${value.balance}, next number ${nextFreeNumber(value.used)}`;
   if ("name" in value) return `${value.name}, ${value.members} members`;
   if ("supply" in value) return `supply ${value.supply}`;
-  return value.body ? new TextDecoder().decode(value.body) : "erased";
+  return value.text ? new TextDecoder().decode(value.text) : "erased";
 }

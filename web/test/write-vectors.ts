@@ -1,13 +1,13 @@
 /** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
 import { writeFileSync } from "node:fs";
-import { Action, actionId, type Operation, VERDICTS } from "../src/actions.ts";
+import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
 import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
 import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
-import { Federation, KEY, rosterOf, SEED, utf8 } from "./federation.ts";
+import { Federation, KEY, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
 
 const REJECTED = "rejected";
 const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
@@ -36,8 +36,12 @@ async function actions() {
     { kind: "join", space: 2n },
     { kind: "leave", space: 2n },
     { kind: "setRole", space: 2n, member: 9n, role: "moderator" },
-    { kind: "post", space: 2n, body: utf8("hello") },
-    { kind: "erase", post: 4n },
+    { kind: "post", space: 2n, body: { salt: SALT, text: utf8("hello") } },
+    {
+      kind: "erase",
+      post: 4n,
+      proof: { record: { space: 2n, author: 7n, time: 1n, previous: 3n, bodyHash: SEED }, path: Array(8).fill(SEED) },
+    },
     { kind: "appointSteward", newKey },
     { kind: "propose", change: { kind: "issue", recipient: 9n, amount: 500n } },
     { kind: "approve", proposal: 1n, change: { kind: "setFrozen", account: 9n, frozen: true } },
@@ -58,10 +62,12 @@ async function actions() {
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
+  const post = signed.find(({ operation }) => operation.kind === "post") as Action;
   const join = toHex(Action.encode(await coops.sign({ kind: "join", space: 2n })));
   const withOperation = (hex: string) => join.slice(0, -132) + hex + join.slice(-128);
   return [
     ...signed.map((action) => vector(action.operation.kind, Action.encode(action), toHex(actionId(action)))),
+    vector("a post without its body", Action.encode(bare(post)), toHex(actionId(post))),
     vector("another version", `02${join.slice(2)}`),
     vector("a byte short", join.slice(0, -2)),
     vector("a byte over", `${join}00`),
@@ -78,7 +84,7 @@ async function actions() {
     ),
     vector("a vote for a key without its proof", withOperation(`1f0902${"11".repeat(32)}`)),
     vector("a lone guardian", withOperation(`1f0904000108${"11".repeat(32)}013c`)),
-    vector("an empty post", withOperation("090200")),
+    vector("an empty post", withOperation(`09020001${toHex(SALT)}`)),
   ];
 }
 
@@ -163,12 +169,21 @@ function answers() {
         [
           ["spaces", 0],
           ["posts", 1],
+          ["erasures", 0],
         ],
         words,
       ),
       words,
     ),
-    answer("an erased post", queries.post(0n), coops.proof([["posts", 0]]), "erased"),
+    answer(
+      "an erased post",
+      queries.post(0n),
+      coops.proof([
+        ["posts", 0],
+        ["erasures", 0],
+      ]),
+      "erased",
+    ),
     answer("governance", queries.governance(), coops.proof([["governance", 0]]), "supply 1152921504606847007"),
     answer("a co-op", queries.coop(0n), coops.proof([["coops", 0]]), "weight 3, 24 of 500000 bytes"),
     answer("a used number", queries.isSpent(1n, 9n), proof, "spent"),
@@ -205,14 +220,44 @@ function answers() {
         ["accounts", 2],
       ]),
     ),
-    answer("a changed post", queries.post(1n), coops.proof([["posts", 1]], "The beans are dead")),
-    answer("an erased post restored", queries.post(0n), coops.proof([["posts", 0]], words)),
+    answer(
+      "a changed post",
+      queries.post(1n),
+      coops.proof(
+        [
+          ["posts", 1],
+          ["erasures", 0],
+        ],
+        "The beans are dead",
+      ),
+    ),
+    answer(
+      "an erased post restored",
+      queries.post(0n),
+      coops.proof(
+        [
+          ["posts", 0],
+          ["erasures", 0],
+        ],
+        "The beans are sown",
+      ),
+    ),
+    answer("an erasure held back", queries.post(0n), coops.proof([["posts", 0]], "The beans are sown")),
+    answer(
+      "a post called erased",
+      queries.post(1n),
+      coops.proof([
+        ["posts", 1],
+        ["erasures", 0],
+      ]),
+    ),
     answer(
       "an older post as the newest",
       queries.newestPost(0n),
       coops.proof([
         ["spaces", 0],
         ["posts", 0],
+        ["erasures", 0],
       ]),
     ),
     answer("another state", second, proof, REJECTED, at({ stateRoot: SEED })),

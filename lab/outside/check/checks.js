@@ -175,17 +175,17 @@ export const checks = {
 
   *'P7 a flood stops at its quota'(history) {
     const spent = new Map();
-    for (const { action, encoded, position, block } of history.order.filter(({ verdict }) => verdict !== 0)) {
+    for (const { action, sentBytes, position, block } of history.order.filter(({ verdict }) => verdict !== 0)) {
       const before = spent.get(action.signer) ?? { bytes: 0, time: 0 };
       const bytes = Math.max(0, before.bytes - (block.time - before.time) * FAILURES.refillPerMilli);
-      spent.set(action.signer, { bytes: bytes + encoded.length, time: block.time });
+      spent.set(action.signer, { bytes: bytes + sentBytes, time: block.time });
       if (bytes > 2 * FAILURES.bytes + ROUNDING_BYTES) yield { account: action.signer, position, bytes };
     }
   },
 
   *'P7 nobody else is shut out'(history) {
     const spent = new Map();
-    for (const { action, encoded } of history.order) spent.set(action.signer, (spent.get(action.signer) ?? 0) + encoded.length);
+    for (const { action, sentBytes } of history.order) spent.set(action.signer, (spent.get(action.signer) ?? 0) + sentBytes);
     const everFrozen = history.order.map(({ action }) => action.operation.change ?? action.operation).filter(({ frozen }) => frozen);
     const [model, everLocked] = [new Model(), new Set()];
     for (const { placed } of replay(history, model)) {

@@ -1,6 +1,5 @@
 // The co-ops' rules as docs/PROTOCOL.md gives them, written a second time and as plainly as can be.
 import { isDeepStrictEqual } from 'node:util';
-import { sha256 } from '../protocol/encoding.js';
 import { BATCH_ROWS } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
 import { Access, monthOf } from './access.js';
@@ -213,12 +212,12 @@ export class Model {
     };
   }
 
-  post({ signer, space, body, created, block }) {
+  post({ signer, space, bodyHash, created, block }) {
     const place = this.spaces[space];
     return {
       objections: { 'not in space': !(this.#role(space, signer) >= MEMBER), 'its number is out of turn': created !== this.posts.length },
       effect: () => {
-        const post = { space, author: signer, time: block.time, previousPlusOne: place.newestPostPlusOne, bodyHash: sha256(body) };
+        const post = { space, author: signer, time: block.time, previousPlusOne: place.newestPostPlusOne, bodyHash };
         place.newestPostPlusOne = this.posts.push(post);
         place.posts++;
       },

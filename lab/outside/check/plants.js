@@ -62,7 +62,7 @@ class Doctored {
   /** An account spends its quota and overdraft, and a kilobyte more, and then fails once again. */
   overdraw() {
     const { payment } = this;
-    const failure = (bytes) => this.signedLike(payment, operations.post(0, Buffer.alloc(bytes))).encoded.toString('base64');
+    const failure = (bytes) => this.signedLike(payment, operations.post(0, Buffer.alloc(bytes))).bare.toString('base64');
     const actions = [2 ** 21 + 2 ** 10, 1].map((bytes) => [failure(bytes), NOT_AN_ADMIN, 0]);
     this.change(this.any('block', ({ hash }) => hash === payment.block.hash), { actions });
   }

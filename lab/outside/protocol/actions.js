@@ -6,6 +6,7 @@ import { BATCH_ROWS, leaf, payment, rootOf } from './proofs.js';
 const PRIVATE_KEY_PREFIX = fromHex('302e020100300506032b657004220420');
 const PUBLIC_KEY_PREFIX = fromHex('302a300506032b6570032100');
 const SIGNATURE_BYTES = 64;
+const SALT_BYTES = 16;
 
 export function keyPair(seed = randomBytes(32)) {
   const secret = createPrivateKey({ key: join(PRIVATE_KEY_PREFIX, seed), format: 'der', type: 'pkcs8' });
@@ -25,8 +26,9 @@ export const operations = {
   join: (space) => join(octet(6), varint(space)),
   leave: (space) => join(octet(7), varint(space)),
   setRole: (space, member, role) => join(octet(8), varint(space), varint(member), octet(role)),
-  post: (space, body) => join(octet(9), varint(space), bytes(body)),
-  erase: (post) => join(octet(10), varint(post)),
+  post: (space, words, body = join(randomBytes(SALT_BYTES), words), start = join(octet(9), varint(space), varint(words.length))) =>
+    Object.assign(join(start, octet(1), body), { bare: join(start, octet(0), fromHex(sha256(body))) }),
+  erase: (post) => join(octet(10), varint(post), octet(0)),
   appointSteward: (keys) => join(octet(11), newKey(keys)),
   propose: (change) => join(octet(12), change),
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
@@ -77,9 +79,11 @@ export const changes = {
 const toSign = (network, unsigned) => join(text('commons/action/1'), fromHex(network), unsigned);
 
 export function signAction(network, { account, keys, number, expiry = 0 }, operation) {
-  const unsigned = join(octet(1), fromHex(network).subarray(0, 4), varint(account), keys.key, varint(number), varint(expiry), operation);
-  const encoded = join(unsigned, sign(null, toSign(network, unsigned), keys.secret));
-  return { id: sha256(encoded), encoded, account, number, expiry };
+  const envelope = join(octet(1), fromHex(network).subarray(0, 4), varint(account), keys.key, varint(number), varint(expiry));
+  const unsigned = join(envelope, operation.bare ?? operation);
+  const signature = sign(null, toSign(network, unsigned), keys.secret);
+  const bare = join(unsigned, signature);
+  return { id: sha256(bare), encoded: join(envelope, operation, signature), bare, account, number, expiry };
 }
 
 export function isSignedBy(key, network, encoded) {

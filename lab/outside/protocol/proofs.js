@@ -31,14 +31,29 @@ export function openReceipt(id, receipt, header) {
 }
 
 /** The record with that number in that array, or null if it is proved not to exist. */
-export function openRecord(array, number, { summary, leaves, body }, header) {
+export function openRecord(array, number, proof, header) {
+  if (array === 'posts') return openPost(number, proof, header);
+  demand(proof.body.length === 0, 'a body is left over');
+  return openLeaf(array, number, proof, header);
+}
+
+/** Its `bodyHash` is null if it is proved to be erased. */
+function openPost(number, proof, header) {
+  const post = openLeaf('posts', number, { ...proof, leaves: proof.leaves.slice(0, 1) }, header);
+  demand(post || proof.leaves.length === 0, 'a leaf is left over');
+  const places = post && openLeaf('erasures', Math.floor(number / 65_536), { ...proof, leaves: proof.leaves.slice(1) }, header);
+  const erased = !places ? [] : places.length === 8192 ? shapes.setBits(places) : Array.from({ length: places.length / 2 }, (_, at) => places.readUInt16BE(2 * at));
+  const record = erased.includes(number % 65_536) ? { ...post, bodyHash: null } : post;
+  demand(record?.bodyHash ? sha256(proof.body) === record.bodyHash : proof.body.length === 0, 'the body is not that of the post');
+  return record;
+}
+
+function openLeaf(array, number, { summary, leaves }, header) {
   demand(sha256(text('commons/state/1'), summary.encoded) === header.stateRoot, 'the summary is of another state');
   const { count, root } = summary[array];
   demand(leaves.length === (number < count ? 1 : 0), 'a leaf is missing or left over');
   if (number < count) demandIncluded(leaves[0].record, number, count, leaves[0].path, root);
-  const record = number < count ? Reader.whole(leaves[0].record, shapes.records[array]) : null;
-  demand(record?.bodyHash ? sha256(body) === record.bodyHash : body.length === 0, 'the body is not that of the post');
-  return record;
+  return number < count ? Reader.whole(leaves[0].record, shapes.records[array]) : null;
 }
 
 /** An account, with the page of used numbers that has this one, if any does. */

@@ -60,6 +60,13 @@ const motion = (r) =>
     6: () => ({ kind: 'cancel', name: r.text() }),
   });
 
+const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
+
+function postBodyHash(r) {
+  demand(!r.flag(), "a block holds a post's text");
+  return r.hex();
+}
+
 const operation = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'transfer', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
@@ -70,8 +77,8 @@ const operation = (r) =>
     6: () => ({ kind: 'join', space: r.varint() }),
     7: () => ({ kind: 'leave', space: r.varint() }),
     8: () => ({ kind: 'setRole', space: r.varint(), member: r.varint(), role: r.octet() }),
-    9: () => ({ kind: 'post', space: r.varint(), body: r.bytes() }),
-    10: () => ({ kind: 'erase', post: r.varint() }),
+    9: () => ({ kind: 'post', space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
+    10: () => ({ kind: 'erase', post: r.varint(), proof: r.optional(() => ({ record: post(r), path: r.list(hash) })) }),
     11: () => ({ kind: 'appointSteward', key: r.hex(), possession: r.hex(64) }),
     12: () => ({ kind: 'propose', change: change(r) }),
     13: () => ({ kind: 'approve', proposal: r.varint(), change: change(r) }),
@@ -126,7 +133,7 @@ export const body = (r) => ({
 const extent = (r) => ({ count: r.varint(), root: r.hex() });
 
 const stateProof = (r) => ({
-  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r), coops: extent(r), numberPages: extent(r), runs: extent(r) })),
+  summary: r.withBytes(() => ({ accounts: extent(r), spaces: extent(r), posts: extent(r), governance: extent(r), coops: extent(r), numberPages: extent(r), runs: extent(r), erasures: extent(r), releasedVolumes: r.varint() })),
   leaves: r.list(() => ({ record: r.bytes(), path: r.list(hash) })),
   body: r.bytes(),
 });
@@ -165,7 +172,8 @@ export const records = {
   numberPages: (r) => edgesFrom(r, 0),
   runs: (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), left: r.varint(), right: r.varint() }),
   spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
-  posts: (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.optional(hash) }),
+  posts: post,
+  erasures: (r) => r.bytes(),
   governance: (r) => ({
     seats: roster(r).seats.map(({ id, nodeKey }) => ({ id, nodeKey })),
     supply: r.varint(),
@@ -186,7 +194,7 @@ const PHASES = ['starting', 'catching up', 'serving', 'halted'];
 
 const PROBLEMS = [
   'malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'expired', 'already-used',
-  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen', 'over-quota',
+  'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen', 'over-quota', 'archived',
 ];
 
 const reply = (r) =>

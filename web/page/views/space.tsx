@@ -1,5 +1,13 @@
 import { useMemo } from "preact/hooks";
-import { accountName, parseAccountName, type Role, type Space, type WholePost } from "../../src/index.ts";
+import {
+  accountName,
+  parseAccountName,
+  queries,
+  type Role,
+  type Space,
+  salted,
+  type WholePost,
+} from "../../src/index.ts";
 import { Card, Choice, Field, Form, POLL_MILLIS, useEvery } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { Thread } from "../thread.ts";
@@ -32,7 +40,7 @@ export function SpaceView({ session, number }: Props) {
     );
   const role = session.record?.roles.find(({ space }) => space === number)?.role;
   const post = (field: (name: string) => string) =>
-    session.outbox.send({ kind: "post", space: number, body: new TextEncoder().encode(field("body")) });
+    session.outbox.send({ kind: "post", space: number, body: salted(new TextEncoder().encode(field("body"))) });
   return (
     <div class="columns wide-first">
       <Card title={<bdi>{reading.value.name || `Space ${number}`}</bdi>}>
@@ -61,8 +69,9 @@ export function SpaceView({ session, number }: Props) {
 
 function PostView({ session, post }: { session: Session; post: WholePost }) {
   const isOwn = post.author === session.account;
-  const erase = () =>
-    confirm("Erase this post for everyone?") && session.outbox.send({ kind: "erase", post: post.number });
+  const erase = async () =>
+    confirm("Erase this post for everyone?") &&
+    session.outbox.send((await session.connection.read(queries.erasure(post.number))).value);
   return (
     <li>
       <div class="byline">
@@ -73,9 +82,9 @@ function PostView({ session, post }: { session: Session; post: WholePost }) {
           </strong>{" "}
           · {when(post.time)}
         </small>
-        {isOwn && post.body && <Form button="Erase" quiet onSubmit={erase} />}
+        {isOwn && post.text && <Form button="Erase" quiet onSubmit={erase} />}
       </div>
-      {post.body ? <Words text={new TextDecoder().decode(post.body)} /> : <p class="faint">Erased by its author.</p>}
+      {post.text ? <Words text={new TextDecoder().decode(post.text)} /> : <p class="faint">Erased by its author.</p>}
     </li>
   );
 }

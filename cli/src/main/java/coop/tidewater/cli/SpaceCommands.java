@@ -66,12 +66,12 @@ final class SpaceCommands {
             @Parameters(paramLabel = SPACE) long space,
             @Parameters(paramLabel = "TEXT") String text)
             throws IOException {
-        acting.perform(new Operation.Publish(space, intact(text).getBytes(UTF_8)));
+        acting.perform(Operation.Publish.of(space, intact(text).getBytes(UTF_8)));
     }
 
     @Command(name = "erase", description = "Erase a post of your own.")
     void erase(@Mixin Acting acting, @Parameters(paramLabel = "POST") long post) throws IOException {
-        acting.perform(new Operation.Erase(post));
+        acting.perform(session -> session.client().erasureOf(post).join());
     }
 
     @Command(name = "read", description = "Show a space and its posts, the newest first.")
@@ -115,7 +115,7 @@ final class SpaceCommands {
 
     private static String describe(WholePost whole) {
         Post post = whole.post();
-        String text = post.isErased() ? ", erased" : ": " + Words.harmless(new String(whole.body(), UTF_8));
+        String text = whole.isErased() ? ", erased" : ": " + Words.harmless(new String(whole.text(), UTF_8));
         return "post " + whole.number() + ", " + Words.time(post.timeMillis()) + ", by " + AccountName.of(post.author())
                 + text;
     }

@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.client.failover.Failover.Kind;
 import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.block.Block;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
@@ -153,6 +155,16 @@ public final class LedgerClient implements AutoCloseable {
                                             reading.value().isEmpty() ? "does not exist" : "has another key")));
             return new Member(verifier.network(), account, key, found.used().next(), clock);
         });
+    }
+
+    /** Reads the post, since erasing one that is archived takes a proof of who wrote it. */
+    public CompletableFuture<Operation.Erase> erasureOf(long post) {
+        return answer(new Query.OfPost(post)).thenApply(answer -> Operation.Erase.of(post, answer.proof()));
+    }
+
+    /** A verified answer with its proof, however old it is, but from no position below {@link #position()}. */
+    public CompletableFuture<Answer> answer(Query<?> query) {
+        return attempt(Kind.READ, (node, _, _) -> node.answer(query, position()));
     }
 
     /** Finds a few more nodes, and uses them. Keep what it gives for {@link #alsoUse}, and look again after a week. */

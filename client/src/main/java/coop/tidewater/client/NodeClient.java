@@ -7,6 +7,7 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import io.netty.channel.EventLoop;
@@ -89,6 +90,14 @@ public final class NodeClient implements AutoCloseable {
 
     public <T> CompletableFuture<Reading<T>> read(Query<T> query, long minPosition) {
         return ask(new Request.Read(query, minPosition), response -> Checks.reading(query, minPosition, response));
+    }
+
+    /** The same as {@link #read}, for a caller that keeps the proof. */
+    public CompletableFuture<Answer> answer(Query<?> query, long minPosition) {
+        return ask(new Request.Read(query, minPosition), response -> {
+            Checks.reading(query, minPosition, response);
+            return ((Response.Value) response).answer();
+        });
     }
 
     /** Some consecutive blocks, or none if the node has none that high. The first block after the genesis is 1. */

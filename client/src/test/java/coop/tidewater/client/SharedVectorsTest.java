@@ -26,6 +26,7 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
@@ -33,9 +34,11 @@ import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +81,7 @@ class SharedVectorsTest {
                             300,
                             1_800_000_000_000L,
                             operationCalled(vector.get("name").asString())));
-            assertThat(action.verifies(NETWORK)).isTrue();
+            assertThat(action.isSigned(NETWORK)).isTrue();
             return action.id().toString();
         });
     }
@@ -143,8 +146,16 @@ class SharedVectorsTest {
             case "join" -> new Operation.Join(2);
             case "leave" -> new Operation.Leave(2);
             case "setRole" -> new Operation.SetRole(2, 9, Role.MODERATOR);
-            case "post" -> new Operation.Publish(2, "hello".getBytes(UTF_8));
-            case "erase" -> new Operation.Erase(4);
+            case "post" -> Operation.Publish.ofBody(2, ("\5".repeat(Post.SALT_BYTES) + "hello").getBytes(UTF_8));
+            case "a post without its body" ->
+                new Operation.Publish(2, 5, ((Operation.Publish) operationCalled("post")).bodyHash(), new byte[0]);
+            case "erase" -> {
+                Hash any = Hash.fromBytes(bytes(VECTORS.get("seed")));
+                yield new Operation.Erase(
+                        4,
+                        Optional.of(new Operation.Erase.Authorship(
+                                new Post(2, 7, 1, 3, any), Collections.nCopies(8, any))));
+            }
             case "appointSteward" -> new Operation.AppointSteward(NewKey.forEnrolment(KEY));
             case "propose" -> new Operation.Propose(new Change.Issue(9, 500));
             case "approve" -> new Operation.Approve(1, new Change.SetFrozen(9, true));
@@ -179,7 +190,7 @@ class SharedVectorsTest {
                                 coop.usage().of(Quota.MEMORY),
                                 coop.budget().memory().bytes());
             case Space space -> space.name() + ", " + space.members() + " members";
-            case WholePost post -> post.post().isErased() ? "erased" : new String(post.body(), UTF_8);
+            case WholePost post -> post.isErased() ? "erased" : new String(post.text(), UTF_8);
             case RunRecord run ->
                 run.id().name() + ", unpaid batches "
                         + run.unpaid().stream().boxed().toList();

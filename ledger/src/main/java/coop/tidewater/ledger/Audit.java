@@ -113,7 +113,7 @@ public final class Audit {
         List<BlockBody.Leaf> leaves = body.leaves();
         OptionalInt forged = IntStream.range(0, leaves.size())
                 .parallel()
-                .filter(i -> leaves.get(i).transaction() instanceof Action action && !action.verifies(genesis.hash()))
+                .filter(i -> leaves.get(i).transaction() instanceof Action action && !action.isSigned(genesis.hash()))
                 .findFirst();
         if (forged.isPresent()) {
             throw at(header, forged.getAsInt(), "the action's signature does not hold");
@@ -147,7 +147,7 @@ public final class Audit {
         if (!kept.hasState() || !newest.holds(genesis, roster)) {
             throw new Discrepancy(state + " is not the certified one, or a snapshot was cut short");
         }
-        kept.vault().shelf().firstWrongPost().ifPresent(post -> {
+        kept.books().state().firstWrongPost().ifPresent(post -> {
             throw new Discrepancy(state + " has a wrong post in the page that begins with post " + post);
         });
     }

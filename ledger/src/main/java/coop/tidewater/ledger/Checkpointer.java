@@ -82,13 +82,14 @@ final class Checkpointer {
         checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount());
         sinceCheckpoint.add(checkpoint.toRun());
         vault.lines().closeVolume();
+        sinceCheckpoint.add(state.takeMissingBodies());
         index.closeSegment(segment -> {
             sinceCheckpoint.add(segment);
             disk.submit(sinceCheckpoint);
         });
         state.checkpointed();
         manifest = shelve();
-        vault.pruner().checkpointed(state.anchor().header().height(), bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
+        vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;
     }

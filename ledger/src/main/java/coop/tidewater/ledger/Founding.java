@@ -9,6 +9,7 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.quota.Usage;
@@ -127,12 +128,12 @@ public final class Founding implements AutoCloseable {
         spaces.set((int) space, spaces.get((int) space).withRoleChange(before.roleIn(space), Optional.of(role)));
     }
 
-    /** Gives the post's number. The body is copied. */
-    public long addPost(long space, long author, byte[] body) {
+    /** Gives the post's number. It gets no salt: the founding state holds its text for good anyway. */
+    public long addPost(long space, long author, byte[] text) {
         checkExist(author, space);
-        check(body.length >= 1 && body.length <= Post.MAX_BODY_BYTES, "a post has from 1 byte to 16 KiB");
+        check(text.length >= 1 && text.length <= Post.MAX_TEXT_BYTES, "a post has from 1 byte to 16 KiB");
         Space before = spaces.get((int) space);
-        long number = posts.add(space, author, before.newestPost(), body);
+        long number = posts.add(space, author, before.newestPost(), Operation.Publish.unsaltedBody(text));
         spaces.set((int) space, before.withPost(number));
         return number;
     }
@@ -153,7 +154,9 @@ public final class Founding implements AutoCloseable {
                 write(Table.GOVERNANCE, 1, only -> governance.bytes()),
                 write(Table.COOPS, founded.size(), coop -> founded.get(coop).bytes()),
                 StateSummary.Extent.EMPTY,
-                StateSummary.Extent.EMPTY);
+                StateSummary.Extent.EMPTY,
+                StateSummary.Extent.EMPTY,
+                0);
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;

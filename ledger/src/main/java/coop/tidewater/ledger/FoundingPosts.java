@@ -12,7 +12,6 @@ import coop.tidewater.protocol.state.StateSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -100,9 +99,7 @@ final class FoundingPosts {
             for (int i = first; i < Math.min(first + PostPage.POSTS, chunk.size()); i++) {
                 Draft draft = chunk.get(i);
                 Hash body = Hash.of(chunkBodies.values(), chunkBodies.start(i), chunkBodies.length(i));
-                posts.put(
-                        chunkBodies.key(i),
-                        new Post(draft.space, draft.author, timeMillis, draft.previous, Optional.of(body)));
+                posts.put(chunkBodies.key(i), new Post(draft.space, draft.author, timeMillis, draft.previous, body));
             }
             PostPage page = PostPage.EMPTY.with(posts);
             pages.add(PostPage.numberOf(posts.firstKey()), page::encode);

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -30,6 +31,7 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Coop;
@@ -58,6 +60,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements Donor, Restorable, AutoCloseable {
     public static final long KEEP_ALL_HISTORY = Long.MAX_VALUE;
+
+    /** However little it keeps, it serves so many, with the blocks and posts since. They span what a peer would rather replay. */
+    public static final int MIN_SNAPSHOTS = 8;
 
     private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
 
@@ -327,7 +332,11 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** Reads of posts may wait for the disk; the others never do. */
     public Answer read(Query<?> query) {
-        return reading(() -> books().state().read(query));
+        return read(query, ArchiveSource.NONE);
+    }
+
+    public Answer read(Query<?> query, ArchiveSource archives) {
+        return reading(() -> books().state().read(query, archives));
     }
 
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
@@ -450,7 +459,12 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     @Override
     public Optional<byte[]> piece(PieceId id) {
-        return vault.shelf().piece(id);
+        if (id.kind() != PieceId.Kind.POSTS) {
+            return vault.shelf().piece(id);
+        }
+        return Optional.ofNullable(books)
+                .flatMap(held -> held.state().beginningOf(id.number(), id.offset(), id.root()))
+                .map(WholePage::bytes);
     }
 
     private <T> T reading(Supplier<T> read) {

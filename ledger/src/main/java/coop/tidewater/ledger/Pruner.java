@@ -1,11 +1,17 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.snapshot.SnapshotStore;
+import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Shredder;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.state.Archives;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Map;
@@ -13,17 +19,31 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Keeps the blocks within the operator's limit, a checkpoint's worth at a time. The state is never pruned. */
+/**
+ * Keeps the blocks within the operator's limit, and the posts within as much again, a checkpoint's worth at a time. It drops only what is
+ * {@linkplain Archives#released() released}, and keeps all else whatever the limit.
+ */
 final class Pruner {
+
+    private final Store store;
     private final WriteBehind disk;
+    private final SnapshotStore shelf;
+    private final Shredder shredder;
     private final long maxBytes;
+
     /** By a checkpoint's height, the bytes of the blocks since the one before. */
     private final NavigableMap<Long, Long> stretches = new TreeMap<>();
 
+    /** By the height of each of the last checkpoints, how many pages were released then. */
+    private final NavigableMap<Long, Long> releasedPages = new TreeMap<>();
+
     private long keptBytes;
 
-    Pruner(Store store, WriteBehind disk, long maxBytes) {
+    Pruner(Store store, WriteBehind disk, SnapshotStore shelf, long maxBytes) {
+        this.store = store;
         this.disk = disk;
+        this.shelf = shelf;
+        this.shredder = new Shredder(disk);
         this.maxBytes = maxBytes;
         store.scan(Table.HISTORY_SIZES, sizes -> {
             for (int i = 0; i < sizes.size(); i++) {
@@ -32,13 +52,31 @@ final class Pruner {
         });
     }
 
-    /** Whatever the limit, a snapshot is of no use without the blocks after it, so those stay. */
-    void checkpointed(long height, long bytes) {
+    void checkpointed(State state, long bytes) {
+        BlockHeader block = state.anchor().header();
+        Reach released = state.certifiedGovernance().archives().released();
+        pruneBlocks(block.height(), bytes, released.height());
+        forgetUnindexedPages();
+        releasedPages.put(block.height(), released.pages());
+        if (releasedPages.size() > SnapshotStore.SNAPSHOTS) {
+            releasedPages.pollFirstEntry();
+        }
+        releasedPages.reversed().values().stream()
+                .skip(Ledger.MIN_SNAPSHOTS)
+                .findFirst()
+                .ifPresent(pages -> prunePosts(state, pages));
+        shredder.checkpointed(
+                block.timeMillis(), () -> shelf.blocks().getLast().header().height());
+    }
+
+    private void pruneBlocks(long height, long bytes, long releasedHeight) {
         count(height, bytes);
         var sizes = new TreeMap<Long, byte[]>(
                 Map.of(height, new Encoder().varint(bytes).toBytes()));
         long prunedHeight = 0;
-        while (keptBytes > maxBytes && stretches.size() > SnapshotStore.SNAPSHOTS && stretches.firstKey() < height) {
+        while (keptBytes > maxBytes
+                && stretches.size() > Ledger.MIN_SNAPSHOTS
+                && stretches.firstKey() <= Math.min(releasedHeight, height - 1)) {
             Map.Entry<Long, Long> oldest = stretches.pollFirstEntry();
             keptBytes -= oldest.getValue();
             prunedHeight = oldest.getKey();
@@ -50,10 +88,41 @@ final class Pruner {
         if (prunedHeight > 0) {
             forgetBelow(prunedHeight);
         }
-        forgetUnindexedPages();
     }
 
-    /** Even an archive has no use for the pages of receipts that the {@link ReceiptIndex} no longer leads to. */
+    /** @param releasedThen as of some checkpoints ago, since a peer that is still there may need any later page to apply a block */
+    private void prunePosts(State state, long releasedThen) {
+        long low = state.posts().firstKeptPage();
+        long high = releasedThen;
+        while (low < high && maxBytes != Ledger.KEEP_ALL_HISTORY) {
+            long middle = (low + high) >>> 1;
+            if (store.bytesFrom(Table.POST_PAGES, middle) + store.bytesFrom(Table.POST_BODIES, middle * Post.PER_PAGE)
+                    > maxBytes) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        long page = low;
+        if (page > state.posts().firstKeptPage()) {
+            long servedFromHeight = releasedPages.entrySet().stream()
+                    .filter(then -> then.getValue() >= page)
+                    .findFirst()
+                    .orElseThrow()
+                    .getKey();
+            disk.submit(state.dropPostsBelow(page));
+            disk.then(_ -> {
+                shelf.dropBelow(servedFromHeight);
+                store.sync();
+                store.forgetBelow(Table.POST_BODIES, page * Post.PER_PAGE);
+                store.forgetBelow(Table.POST_PAGES, page);
+                store.forgetBelow(Table.MISSING_PAGES, page);
+                store.forgetBelow(Table.POST_PAGE_ROOTS, page - page % Post.PAGES_PER_VOLUME);
+            });
+        }
+    }
+
+    /** Even a node that keeps all has no use for the pages of receipts that the {@link ReceiptIndex} no longer leads to. */
     private void forgetUnindexedPages() {
         stretches.descendingKeySet().stream()
                 .skip(ReceiptIndex.SEGMENTS)
@@ -67,6 +136,7 @@ final class Pruner {
 
     private void forgetBelow(long height) {
         disk.then(store -> {
+            shelf.dropBelow(height);
             store.sync(); // A start replays the blocks after the last checkpoint that is durable.
             store.forgetBelow(Table.BLOCK_BODIES, height);
             store.forgetBelow(Table.BLOCK_HEADERS, height);

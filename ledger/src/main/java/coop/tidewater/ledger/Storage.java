@@ -12,12 +12,13 @@ import java.util.concurrent.Executor;
 record Storage(Store store, WriteBehind disk, History history, SnapshotStore shelf, Pruner pruner, RecentLines lines) {
     static Storage open(Genesis genesis, Store store, Executor diskThread, long maxHistoryBytes) {
         var disk = new WriteBehind(store, diskThread);
+        var shelf = new SnapshotStore();
         return new Storage(
                 store,
                 disk,
                 new History(genesis, disk),
-                new SnapshotStore(),
-                new Pruner(store, disk, maxHistoryBytes),
+                shelf,
+                new Pruner(store, disk, shelf, maxHistoryBytes),
                 new RecentLines(store, disk, maxHistoryBytes));
     }
 

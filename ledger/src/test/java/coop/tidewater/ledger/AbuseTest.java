@@ -48,12 +48,12 @@ class AbuseTest {
 
     @Test
     void aMemberWhoPostsAllDayWritesAFewMegabytes() {
-        var post = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
-        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
+        var post = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
+        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_TEXT_BYTES)
                 .isBetween(4L << 20, 9L << 20);
 
         town.pass(DAY_MILLIS);
-        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_BODY_BYTES)
+        assertThat(order(2000, () -> action(MEMBER, post)) * Post.MAX_TEXT_BYTES)
                 .isBetween(2L << 20, 4L << 20);
     }
 
@@ -69,14 +69,14 @@ class AbuseTest {
         var recruits = LongStream.iterate(0, i -> i + 1).map(i -> 100 + i % 100).iterator();
         order(1000, () -> action(recruits.nextLong(), new Operation.Join(COMMONS)));
 
-        var post = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
+        var post = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
         long posts = 0;
         for (int month = 0; month < 3; month++) {
             posts += order(5000, () -> action(recruits.nextLong(), post));
             town.pass(33 * DAY_MILLIS);
         }
 
-        assertThat(posts * Post.MAX_BODY_BYTES).isBetween(128L << 20, 145L << 20);
+        assertThat(posts * Post.MAX_TEXT_BYTES).isBetween(128L << 20, 145L << 20);
         assertThat(ledger.overQuota(action(MEMBER, post)).orElseThrow().toString())
                 .contains("room on the nodes' disks for posts");
         assertThat(order(1000, () -> action(MEMBER, new Operation.Transfer(MEMBER, 1))))

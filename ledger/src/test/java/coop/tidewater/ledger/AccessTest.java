@@ -106,7 +106,7 @@ class AccessTest {
     @Test
     void theOwnerCanObjectThoughAThiefHasSpentEveryAllowanceAndTheAccountIsFrozen() {
         addStolenKey();
-        var junk = new Operation.Publish(99, new byte[Post.MAX_BODY_BYTES]);
+        var junk = Operation.Publish.unsalted(99, new byte[Post.MAX_TEXT_BYTES]);
         while (own(STOLEN, junk).isPresent()) {}
         while (own(STOLEN, recover(STOLEN)).isPresent()) {}
         enact(new Change.SetFrozen(OWNER, true));

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ArchiveRulesTest {
     private static final String ADDRESS = "https://archive.example.coop";
     private static final long AUTHOR = 3;
-    private static final Operation POST = new Operation.Publish(Town.COMMONS, new byte[10_000]);
+    private static final Operation POST = Operation.Publish.unsalted(Town.COMMONS, new byte[10_000]);
 
     private final Town town = new Town(Budget.BASE.withDiskBytes(25_000, 1000));
     private final Ledger ledger = town.open();

@@ -233,7 +233,7 @@ final class LedgerBenchmark {
         } else if (kind < 75) {
             operation = new Operation.Transfer(random.nextInt(nextNumbers.length), 1);
         } else if (kind < 95) {
-            operation = new Operation.Publish(member % SPACES, new byte[BODY_BYTES]);
+            operation = Operation.Publish.unsalted(member % SPACES, new byte[BODY_BYTES]);
         } else {
             operation = new Operation.Join(random.nextInt(SPACES));
         }

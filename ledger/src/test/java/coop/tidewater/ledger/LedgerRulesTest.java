@@ -91,7 +91,7 @@ class LedgerRulesTest {
                 .orElseThrow();
         expect(Verdict.NOT_INVITED, 5, new Operation.Join(space));
         expect(Verdict.DONE, 4, new Operation.Invite(space, 5));
-        expect(Verdict.NOT_IN_SPACE, 5, new Operation.Publish(space, new byte[1]));
+        expect(Verdict.NOT_IN_SPACE, 5, Operation.Publish.unsalted(space, new byte[1]));
         expect(Verdict.NOT_IN_SPACE, 4, new Operation.SetRole(space, 5, Role.ADMIN));
         expect(Verdict.DONE, 5, new Operation.Join(space));
         expect(Verdict.ALREADY_IN_SPACE, 5, new Operation.Join(space));
@@ -145,21 +145,21 @@ class LedgerRulesTest {
 
     @Test
     void postsChainBackAndOnlyTheirAuthorErasesThem() {
-        byte[] body = new byte[Post.MAX_BODY_BYTES];
-        long number = town.perform(ledger, 1, new Operation.Publish(COMMONS, body))
+        byte[] body = new byte[Post.MAX_TEXT_BYTES];
+        long number = town.perform(ledger, 1, Operation.Publish.unsalted(COMMONS, body))
                 .created()
                 .orElseThrow();
         WholePost newest = Town.read(ledger, new Query.OfNewestPost(COMMONS)).orElseThrow();
-        assertThat(newest.body()).isEqualTo(body);
+        assertThat(newest.text()).isEqualTo(body);
         assertThat(newest.post().previous()).isEqualTo(number - 1);
 
         expect(Verdict.NOT_THE_AUTHOR, 1, new Operation.Erase(5));
         expect(Verdict.DONE, 3, new Operation.Erase(5));
         expect(Verdict.ALREADY_ERASED, 3, new Operation.Erase(5));
         expect(Verdict.NO_SUCH_POST, 3, new Operation.Erase(number + 1));
-        assertThat(Town.read(ledger, new Query.OfPost(5)).orElseThrow().post().isErased())
+        assertThat(Town.read(ledger, new Query.OfPost(5)).orElseThrow().isErased())
                 .isTrue();
-        assertThat(Town.read(ledger, new Query.OfPost(6)).orElseThrow().body()).isEqualTo(Town.oldBody(6));
+        assertThat(Town.read(ledger, new Query.OfPost(6)).orElseThrow().text()).isEqualTo(Town.oldBody(6));
     }
 
     @Test

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
@@ -27,6 +28,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -38,6 +41,7 @@ final class NaiveState implements Records {
     final List<NumberPage> pageList = new ArrayList<>();
     final List<RunRecord> runList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
+    final List<Erasures> erasureList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
     final Map<Long, List<StatementLine>> lines = new HashMap<>();
     private Governance governance;
@@ -49,6 +53,13 @@ final class NaiveState implements Records {
         readAll(ledger, Query.OfSpace::new).forEach(spaceList::add);
         readAll(ledger, Query.OfPost::new).forEach(whole -> posts().add(whole.post(), whole.body()));
         readAll(ledger, Query.OfCoop::new).forEach(coopList::add);
+        IntStream.range(0, bodies.size())
+                .filter(post -> bodies.get(post).length == 0)
+                .asLongStream()
+                .boxed()
+                .<Erasures>gather(Gatherers.fold(() -> Erasures.NONE, Erasures::with))
+                .filter(erased -> !erased.toBits().isEmpty())
+                .forEach(erasureList::add);
         readPages(ledger);
         readRuns(ledger);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
@@ -121,7 +132,9 @@ final class NaiveState implements Records {
                         extent(List.of(governance)),
                         extent(coopList),
                         extent(pageList),
-                        extent(runList))
+                        extent(runList),
+                        extent(erasureList),
+                        governance.archives().released().volumes())
                 .root();
     }
 
@@ -157,6 +170,11 @@ final class NaiveState implements Records {
     }
 
     @Override
+    public Array<Erasures> erasures() {
+        return new ListArray<>(erasureList);
+    }
+
+    @Override
     public Posts posts() {
         return new Posts() {
             @Override
@@ -165,8 +183,14 @@ final class NaiveState implements Records {
             }
 
             @Override
-            public Optional<Post> get(long number) {
-                return new ListArray<>(postList).get(number);
+            public Post get(long number) {
+                return postList.get((int) number);
+            }
+
+            @Override
+            public Hash subtreeRoot(int levels, long index) {
+                return extent(postList.subList((int) index << levels, (int) (index + 1) << levels))
+                        .root();
             }
 
             @Override
@@ -176,8 +200,7 @@ final class NaiveState implements Records {
             }
 
             @Override
-            public void erase(long number, Post erased) {
-                postList.set((int) number, erased);
+            public void deleteBody(long number) {
                 bodies.set((int) number, new byte[0]);
             }
         };

@@ -8,10 +8,12 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.state.Post;
 import java.lang.reflect.Proxy;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -74,8 +76,13 @@ class OldReceiptsTest {
     }
 
     @Test
-    void aFewLongPostsAreNotHashedAgainForNothing() {
-        Receipts block = order(actions(PAGE_ACTIONS, new Operation.Publish(1, new byte[Post.MAX_BODY_BYTES])));
+    void aFewLongActionsAreNotHashedAgainForNothing() {
+        Receipts block = order(actions(
+                PAGE_ACTIONS,
+                new PaymentRun(
+                                "unpaid",
+                                Collections.nCopies(RunId.BATCH_ROWS, new Operation.Transfer(1L << 40, 1L << 40)))
+                        .batch(0)));
         var paid = new AtomicInteger();
         open().stateHashAt(block.block().header().firstPosition(), paid::addAndGet);
         assertThat(paid).hasValueGreaterThan(10 * PAGE_ACTIONS);

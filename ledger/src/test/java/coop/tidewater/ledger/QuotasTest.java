@@ -30,7 +30,7 @@ class QuotasTest {
     private static final Limit SMALL = new Limit(40_000, 36_000);
     private static final Limit NONE = new Limit(0, 0);
     private static final Operation PAYMENT = new Operation.Transfer(1, 1);
-    private static final Operation POST = new Operation.Publish(COMMONS, new byte[Post.MAX_BODY_BYTES]);
+    private static final Operation POST = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
 
     private final Town town = new Town();
     private final Ledger ledger = town.open();

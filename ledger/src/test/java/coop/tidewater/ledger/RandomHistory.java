@@ -123,7 +123,7 @@ final class RandomHistory {
             case 4, 5 -> new Operation.Join(space);
             case 6 -> new Operation.Leave(space);
             case 7 -> new Operation.SetRole(space, account, random.nextBoolean() ? Role.ADMIN : Role.MODERATOR);
-            case 8, 9, 10, 11 -> new Operation.Publish(space, Town.oldBody(random.nextLong()));
+            case 8, 9, 10, 11 -> Operation.Publish.unsalted(space, Town.oldBody(random.nextLong()));
             case 12 -> new Operation.Erase(random.nextInt(naive.postList.size() + 1));
             case 13 -> new Operation.Erase(naive.postList.size() - 1L);
             case 14 ->

@@ -193,6 +193,14 @@ class StorageTest {
         }
 
         @Override
+        public long bytesFrom(Table table, long key) {
+            return 0;
+        }
+
+        @Override
+        public void shred(Table table, long[] keys, Runnable whenDone) {}
+
+        @Override
         public void forgetBelow(Table table, long key) {}
 
         @Override

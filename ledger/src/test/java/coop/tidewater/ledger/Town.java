@@ -79,7 +79,15 @@ final class Town {
         this.genesis = found(founding, 4, Genesis.Discipline.STANDARD);
     }
 
+    Town(int oldPosts) {
+        this.genesis = found(Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, oldPosts);
+    }
+
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline) {
+        return found(founding, seats, discipline, OLD_POSTS);
+    }
+
+    private static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
         try (founding) {
             founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), COOP, BALANCE));
             LongStream.range(1, MEMBERS)
@@ -88,7 +96,7 @@ final class Town {
             founding.grant(1, COMMONS, Role.ADMIN);
             founding.grant(2, COMMONS, Role.ADMIN);
             founding.grant(3, COMMONS, Role.MEMBER);
-            IntStream.range(0, OLD_POSTS).forEach(i -> founding.addPost(COMMONS, 3, oldBody(i)));
+            IntStream.range(0, oldPosts).forEach(i -> founding.addPost(COMMONS, 3, oldBody(i)));
             var roster = new Roster(
                     0,
                     IntStream.range(0, seats)

@@ -215,7 +215,7 @@ class RecoveryTest {
         IntStream.concat(
                         IntStream.of(erased),
                         IntStream.iterate(0, post -> post < TestNetwork.OLD_POSTS, post -> post + 50))
-                .forEach(post -> assertThat(read(id, new Query.OfPost(post)).body())
+                .forEach(post -> assertThat(read(id, new Query.OfPost(post)).text())
                         .isEqualTo(
                                 IntStream.of(erased).anyMatch(any -> any == post)
                                         ? new byte[0]

@@ -3,6 +3,7 @@ package coop.tidewater.cli.user;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -71,9 +72,18 @@ public record PendingFile(Path path, FileChannel lock) implements Closeable {
         return wallet.path().resolve("pending");
     }
 
+    /** Without what differs each time that the same is asked for: a post's salt, and an erasure's proof. */
     private static byte[] bytesOf(Operation operation) {
         var out = new Encoder();
-        operation.encode(out);
+        Operation meant = switch (operation) {
+            case Operation.Publish post
+            when !post.isBare() ->
+                Operation.Publish.unsalted(
+                        post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
+            case Operation.Erase erase -> new Operation.Erase(erase.post());
+            default -> operation;
+        };
+        meant.encode(out);
         return out.toBytes();
     }
 

@@ -93,7 +93,7 @@ public final class Words {
             case Operation.Leave leave -> "leaves space " + leave.space();
             case Operation.SetRole set ->
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();
-            case Operation.Publish publish -> "posts " + publish.body().length + " bytes to space " + publish.space();
+            case Operation.Publish publish -> "posts " + publish.textBytes() + " bytes to space " + publish.space();
             case Operation.Attest(Reach held) -> "attests that its archive holds " + of(held);
             case Operation.Erase erase -> "erases post " + erase.post();
             case Operation.AppointSteward appoint ->

@@ -67,7 +67,7 @@ final class Bloat implements ActionSource {
         if (percent < 75) {
             byte[] body = new byte[POST_BYTES];
             random.nextBytes(body);
-            return space.admin().sign(new Operation.Publish(space.id(), body));
+            return space.admin().sign(Operation.Publish.unsalted(space.id(), body));
         }
         return anyOf(recruits.subList(0, Math.min(SCATTERING_ACCOUNTS, recruits.size())))
                 .sign(random.nextLong(Action.highestNumberAt(0)), new Operation.Transfer(0, 1));

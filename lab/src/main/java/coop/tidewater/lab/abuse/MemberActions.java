@@ -15,9 +15,9 @@ record MemberActions(OwnAccount member, Supplier<Operation> operations) implemen
     /** To the busiest space, whose readers are then sent them too. */
     static MemberActions longestPosts(OwnAccount member, RandomGenerator random) {
         return new MemberActions(member, () -> {
-            byte[] body = new byte[Post.MAX_BODY_BYTES];
+            byte[] body = new byte[Post.MAX_TEXT_BYTES];
             random.nextBytes(body);
-            return new Operation.Publish(Cast.ABUSED_SPACE, body);
+            return Operation.Publish.unsalted(Cast.ABUSED_SPACE, body);
         });
     }
 

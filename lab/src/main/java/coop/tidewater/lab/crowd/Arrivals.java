@@ -163,7 +163,7 @@ public final class Arrivals {
             case Intent.Post post -> {
                 byte[] body = new byte[post.bodyBytes()];
                 new SplittableRandom(bodySeed).nextBytes(body);
-                yield new Operation.Publish(post.space(), body);
+                yield Operation.Publish.unsalted(post.space(), body);
             }
         };
     }

@@ -77,7 +77,7 @@ record HostileMembers(
             // Posts fail in a space that the signer has not joined.
             case LONG_POSTS ->
                 random.nextBoolean()
-                        ? new Operation.Publish(random.nextInt(2), new byte[POST_BYTES])
+                        ? Operation.Publish.unsalted(random.nextInt(2), new byte[POST_BYTES])
                         : new Operation.Join(0);
             default -> new Operation.Transfer(random.nextInt(people), 1);
         };

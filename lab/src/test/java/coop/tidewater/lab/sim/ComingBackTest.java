@@ -80,7 +80,7 @@ class ComingBackTest {
                 }
             }
         };
-        Result result = script.withLongPosts()
+        Result result = script.withLongBlocks()
                 .during(3, 25, new SimFault.Crash(ONLY_RETURNER, false))
                 .during(24, 30, new SimFault.Lie(ONLY_RETURNER, _ -> seesNoSnapshots))
                 .run(30);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.Message;
+import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,7 @@ class JunkSlicesTest {
     @Test
     void aNodeCatchesUpAmongPeersWhoseAnswersAreJumbledOrNeverEnd() {
         Result result = new Script(7)
-                .withLongPosts()
+                .withLongBlocks()
                 .during(3, 25, new SimFault.Crash(List.of(RETURNER), false))
                 .during(24, HEALED_SECOND, new UnhelpfulNetwork())
                 .during(24, HEALED_SECOND, new SimFault.Lie(List.of(0), _ -> neverEnds()))

@@ -8,6 +8,7 @@ import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.replica.host.Pace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -21,7 +22,7 @@ final class Script {
              "zipf": {"senders": 0, "recipients": 0, "spaces": 0, "entry_nodes": 0}, "home_share": 0,
              "reads_per_action": 0, "old_reads": 0, "confirm": 0.1, "hostile": {},
              "retry": {"after": 2, "fanout": 2, "give_up": 3600},
-             "phases": [{"seconds": %s, "rate": %s}], "batches": [], "faults": []}
+             "phases": [%s], "batches": [], "faults": []}
             """;
 
     private final int nodes;
@@ -32,6 +33,7 @@ final class Script {
     private String mix = "{\"transfer\": 0.8, \"post\": 0.2}";
     private int actionsPerSecond = 50;
     private boolean hasRealLedgers = true;
+    private boolean hasBursts;
     private String postBytes = "{\"median\": 120, \"p99\": 1100}";
     private IntFunction<Pace> pace = Pace::standard;
     private IntFunction<Rules> rules = Rules::standard;
@@ -70,6 +72,23 @@ final class Script {
         return this;
     }
 
+    /** A block holds no post's text, so only a burst of actions makes it longer than a slice. */
+    Script withLongBlocks() {
+        hasBursts = true;
+        return this;
+    }
+
+    private String phases(int seconds) {
+        String phase = "{\"seconds\": %s, \"rate\": %s}";
+        return hasBursts
+                ? String.join(
+                        ",",
+                        Collections.nCopies(
+                                seconds / 2,
+                                phase.formatted(1.95, actionsPerSecond) + "," + phase.formatted(0.05, 16_000)))
+                : phase.formatted(seconds, actionsPerSecond);
+    }
+
     Script withLongPosts() {
         postBytes = "{\"median\": 12000, \"p99\": 16000}";
         return this;
@@ -98,8 +117,7 @@ final class Script {
     }
 
     Result run(int seconds, Consumer<RunRecorder.Second> observer) {
-        var population =
-                new Population(Workload.parse(WORKLOAD.formatted(mix, postBytes, seconds, actionsPerSecond)), nodes);
+        var population = new Population(Workload.parse(WORKLOAD.formatted(mix, postBytes, phases(seconds))), nodes);
         var plan = new Plan(
                 seed,
                 population,

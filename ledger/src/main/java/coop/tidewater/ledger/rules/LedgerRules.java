@@ -24,7 +24,7 @@ import java.util.Optional;
  * but the records and the block's time. Every rule checks first and changes last, so a refusal changes nothing.
  */
 public final class LedgerRules {
-    /** An erasure reads a page of posts from the disk, even if it fails, and the block holds the new page: 11 KB. */
+    /** An erasure reads a page of posts from the disk, even if it fails, and the block hashes up to 8 KB of erasures anew. */
     private static final int MAX_ERASURES_PER_BLOCK = 1 << 11;
 
     private final BlockRoom erasures = new BlockRoom(MAX_ERASURES_PER_BLOCK);
@@ -33,6 +33,7 @@ public final class LedgerRules {
     private final long timeMillis;
     private final Meter meter;
     private final SpaceRules spaces;
+    private final PostRules posts;
     private final PayRuns payRuns;
     private final AccessRules access;
     private final Sanctions sanctions;
@@ -45,7 +46,8 @@ public final class LedgerRules {
         this.accounts = records.accounts();
         this.timeMillis = timeMillis;
         this.meter = new Meter(records, timeMillis);
-        this.spaces = new SpaceRules(records, meter, timeMillis);
+        this.spaces = new SpaceRules(records, meter);
+        this.posts = new PostRules(records, timeMillis);
         this.payRuns = new PayRuns(records, meter, timeMillis);
         this.access = new AccessRules(records, meter, timeMillis);
         this.sanctions = new Sanctions(records);
@@ -118,8 +120,8 @@ public final class LedgerRules {
             case Operation.Leave(long space) -> Outcome.of(spaces.leave(signer, space));
             case Operation.SetRole(long space, long member, Role role) ->
                 Outcome.of(spaces.setRole(signer, space, member, role));
-            case Operation.Publish(long space, byte[] body) -> spaces.publish(signer, space, body);
-            case Operation.Erase(long post) -> Outcome.of(spaces.erase(signer, post));
+            case Operation.Publish publish -> posts.publish(signer, publish);
+            case Operation.Erase erase -> Outcome.of(posts.erase(signer, erase));
             case Operation.Attest(Reach held) -> Outcome.of(archives.attest(signer, held));
             case Operation.AppointSteward(NewKey newKey) ->
                 council.asOperator(signer, seat -> appointSteward(seat, newKey.key()));

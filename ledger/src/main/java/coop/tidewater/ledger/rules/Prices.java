@@ -92,7 +92,7 @@ public final class Prices {
 
     /** What an action draws from its allowance. */
     static long historyBytes(Action action, Outcome outcome) {
-        return action.bytes().length
+        return action.wholeLength()
                 + (outcome.succeeded() ? PAYMENT_BYTES * action.operation().payments() : 0);
     }
 
@@ -102,7 +102,7 @@ public final class Prices {
 
     /** About what a node's disk holds for an action. */
     public static long diskBytes(Action action) {
-        return action.bytes().length
+        return action.wholeLength()
                 + (action.operation() instanceof Operation.Publish ? POST_DISK_BYTES : ENTRY_DISK_BYTES)
                 + lineBytes(action);
     }

@@ -1,7 +1,9 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
@@ -24,6 +26,8 @@ public interface Records {
 
     Posts posts();
 
+    Array<Erasures> erasures();
+
     Governance governance();
 
     void setGovernance(Governance changed);
@@ -42,13 +46,19 @@ public interface Records {
         }
     }
 
+    /** The rules never see a body, so no outcome can depend on whether a node holds one. */
     interface Posts {
         long count();
 
-        Optional<Post> get(long number);
+        /** Only for a post that exists and is not released. */
+        Post get(long number);
 
+        /** The root of a full page, or of a full volume, that was there before this block. The page's volume must not be wholly released. */
+        Hash subtreeRoot(int levels, long index);
+
+        /** @param body empty if this node was not given it */
         long add(Post post, byte[] body);
 
-        void erase(long number, Post erased);
+        void deleteBody(long number);
     }
 }

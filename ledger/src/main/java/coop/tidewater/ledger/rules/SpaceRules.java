@@ -2,28 +2,22 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.Space;
 import java.util.Optional;
 
-/** Spaces, roles and posts. A space that has an admin never loses its last. */
+/** Spaces and roles. A space that has an admin never loses its last. */
 final class SpaceRules {
     private final Records.Array<Account> accounts;
     private final Records.Array<Space> spaces;
-    private final Records.Posts posts;
     private final Meter meter;
-    private final long timeMillis;
 
-    SpaceRules(Records records, Meter meter, long timeMillis) {
+    SpaceRules(Records records, Meter meter) {
         this.accounts = records.accounts();
         this.spaces = records.spaces();
-        this.posts = records.posts();
         this.meter = meter;
-        this.timeMillis = timeMillis;
     }
 
     Outcome create(ActingAccount founder, String name, boolean open) {
@@ -98,35 +92,6 @@ final class SpaceRules {
             return Verdict.NOT_IN_SPACE;
         }
         return changeRole(admin, member, space, Optional.of(role));
-    }
-
-    Outcome publish(ActingAccount author, long space, byte[] body) {
-        Optional<Space> found = spaces.get(space);
-        if (found.isEmpty()) {
-            return Outcome.of(Verdict.NO_SUCH_SPACE);
-        }
-        if (!author.account().isIn(space)) {
-            return Outcome.of(Verdict.NOT_IN_SPACE);
-        }
-        var post = new Post(space, author.number(), timeMillis, found.get().newestPost(), Optional.of(Hash.of(body)));
-        long number = posts.add(post, body);
-        spaces.set(space, found.get().withPost(number));
-        return Outcome.creating(number);
-    }
-
-    Verdict erase(ActingAccount author, long number) {
-        Optional<Post> post = posts.get(number);
-        if (post.isEmpty()) {
-            return Verdict.NO_SUCH_POST;
-        }
-        if (post.get().author() != author.number()) {
-            return Verdict.NOT_THE_AUTHOR;
-        }
-        if (post.get().isErased()) {
-            return Verdict.ALREADY_ERASED;
-        }
-        posts.erase(number, post.get().erased());
-        return Verdict.DONE;
     }
 
     /**

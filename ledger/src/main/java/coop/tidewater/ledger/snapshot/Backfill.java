@@ -1,81 +1,131 @@
 package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.ledger.state.MissingPages;
+import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
-import coop.tidewater.ledger.tree.DenseTree;
-import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.state.Erasures;
+import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
- * Gets the posts that a snapshot left out, while the node serves: first those that a block waits for, then those that
- * readers have missed, then the rest, newest first. Only the writer calls it.
+ * Gets the posts that a snapshot left out, and the bodies that a peer's blocks do not have, while the node serves: first the pages that a
+ * block waits for, then those that readers have missed, then the rest, newest first. What is released it leaves to the archives, since
+ * peers may have dropped it. Only the writer calls it.
  */
 public final class Backfill {
     /** About a second's worth, which is how long a page that a reader missed has to queue. */
     private static final int MAX_PAGES_ASKED = 256;
 
+    private final State state;
     private final WriteBehind disk;
     private final MissingPages missing;
-    private final DenseTree pageRoots;
-    private final Set<Integer> asked = new HashSet<>();
-    private int nextPage;
+    private final NavigableMap<Integer, PieceId> asked = new TreeMap<>();
     private boolean isAfresh = true;
 
     public Backfill(State state, WriteBehind disk) {
+        this.state = state;
         this.disk = disk;
-        this.missing = state.missingPages();
-        this.pageRoots = state.certifiedTree(Table.POST_PAGE_ROOTS);
-        this.nextPage = pageRoots.size() - 1;
+        this.missing = state.posts().missing();
     }
 
     public Shortfall takeShortfall() {
-        List<PieceId> urgent = missing.takeAwaited().stream().map(this::idOf).toList();
-        urgent.forEach(id -> asked.add(id.number()));
+        int firstPage = (int) Math.max(
+                state.posts().firstKeptPage(),
+                state.certifiedGovernance().archives().released().pages());
+        if (!asked.headMap(firstPage).isEmpty()) {
+            asked.clear();
+            isAfresh = true;
+        }
+        List<PieceId> urgent = missing.takeAwaited().stream()
+                .map(page -> asked.computeIfAbsent(page, this::idOf))
+                .toList();
         var pieces = new ArrayList<PieceId>();
-        for (int page; asked.size() < MAX_PAGES_ASKED && (page = mostWanted()) >= 0; ) {
-            if (asked.add(page)) {
-                pieces.add(idOf(page));
+        int next = Integer.MAX_VALUE;
+        while (asked.size() < MAX_PAGES_ASKED) {
+            Optional<Integer> sought = missing.takeSought();
+            int page = sought.isPresent() ? sought.get() : (next = missing.atOrBelow(next - 1));
+            if (sought.isEmpty() && page < firstPage) {
+                break;
+            }
+            if (page >= firstPage && missing.contains(page) && !asked.containsKey(page)) {
+                pieces.add(asked.computeIfAbsent(page, this::idOf));
             }
         }
-        var shortfall = new Shortfall(isAfresh, urgent, pieces, missing.count());
+        var shortfall = new Shortfall(isAfresh, urgent, pieces, missing.countFrom(firstPage));
         isAfresh = false;
         return shortfall;
     }
 
-    private int mostWanted() {
-        return missing.takeSought().orElseGet(() -> {
-            int page = missing.atOrBelow(nextPage);
-            nextPage = Math.max(-1, page - 1);
-            return page;
-        });
-    }
-
-    /** @throws MalformedException if the bytes are no page at all */
+    /**
+     * The records are taken even without the bodies, or a block could wait for a body that a later block erases.
+     *
+     * @throws MalformedException if the bytes are no page at all
+     */
     public Delivery take(PieceId id, byte[] bytes) {
-        if (!missing.contains(id.number()) || !id.equals(idOf(id.number()))) {
+        if (!id.equals(asked.get(id.number()))) {
             return Delivery.SURPLUS;
         }
-        Optional<Batch> page =
-                Decoder.whole(bytes, in -> WholePage.decode(id.number(), in)).checkAgainst(id.root());
-        if (page.isEmpty()) {
+        WholePage page = WholePage.fromBytes(id.number(), bytes);
+        if (page.posts().size() != id.offset() || !page.tree().root().equals(id.root()) || !page.hasOnlyTrueBodies()) {
             return Delivery.FORGED;
         }
-        disk.awaitRoom();
-        // Writes reach the disk in order, so no saved block can need a page that a loss of power takes away.
-        disk.submit(page.get());
-        missing.arrived(id.number());
+        long firstPost = page.posts().getFirst().number();
+        Erasures erasures = state.certifiedErasures(firstPost);
+        var bodies = new Run.Builder(Table.POST_BODIES);
+        page.posts().stream()
+                .filter(whole -> !whole.isErased() && !erasures.has(whole.number()))
+                .forEach(whole -> bodies.add(whole.number(), whole.body()));
+        List<Run> brought = List.of(bodies.build());
+        OptionalLong lacking = LongStream.range(firstPost, firstPost + sizeOf(id.number()))
+                .filter(post -> !erasures.has(post)
+                        && Run.find(brought, post)
+                                .or(() -> disk.get(Table.POST_BODIES, post))
+                                .isEmpty())
+                .findFirst();
+        boolean bringsRecords = missing.lacksRecords(id.number());
+        save(id.number(), bringsRecords ? Optional.of(page) : Optional.empty(), brought.getFirst(), lacking.isEmpty());
+        if (!bringsRecords && lacking.orElse(Long.MAX_VALUE) < firstPost + id.offset()) {
+            return Delivery.STRIPPED;
+        }
         asked.remove(id.number());
         return Delivery.KEPT;
     }
 
+    private void save(int number, Optional<WholePage> records, Run bodies, boolean isWhole) {
+        var batch = new Batch();
+        records.ifPresent(page -> {
+            var posts = new TreeMap<Long, Post>();
+            page.posts().forEach(whole -> posts.put(whole.number(), whole.post()));
+            batch.add(Run.of(Table.POST_PAGES, number, PostPage.EMPTY.with(posts)::encode));
+        });
+        batch.add(bodies);
+        batch.add(
+                isWhole
+                        ? Run.of(Table.MISSING_PAGES, number, new byte[0])
+                        : Run.of(Table.MISSING_PAGES, number, MissingPages.Lack.BODIES::encode));
+        disk.awaitRoom();
+        // Writes reach the disk in order, so no saved block can need a page that a loss of power takes away.
+        disk.submit(batch);
+        missing.arrived(number, isWhole);
+    }
+
     private PieceId idOf(int page) {
-        return new PieceId(PieceId.Kind.POSTS, page, pageRoots.leaf(page));
+        return new PieceId(
+                PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), sizeOf(page));
+    }
+
+    private int sizeOf(int page) {
+        return (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - (long) page * Post.PER_PAGE);
     }
 }

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +21,12 @@ enum HotTable {
     COOPS(PieceId.Kind.COOPS, Table.COOPS),
     NUMBER_PAGES(PieceId.Kind.NUMBER_PAGES, Table.NUMBER_PAGES),
     RUNS(PieceId.Kind.RUNS, Table.RUNS),
+    ERASURES(PieceId.Kind.ERASURES, Table.ERASURES),
     PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS);
 
-    static final int PIECE_LEVEL = 10;
+    /** So a piece of the pages' roots is a volume. */
+    static final int PIECE_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
+
     static final int PIECE_RECORDS = 1 << PIECE_LEVEL;
 
     final PieceId.Kind kind;
@@ -49,6 +53,7 @@ enum HotTable {
             case COOPS -> summary.coops();
             case NUMBER_PAGES -> summary.numberPages();
             case RUNS -> summary.runs();
+            case ERASURES -> summary.erasures();
             case PAGE_ROOTS ->
                 new StateSummary.Extent(
                         Math.ceilDiv(summary.posts().count(), PostPage.POSTS),

@@ -29,7 +29,10 @@ public final class Manifest {
     /** Of the certified state. It hashes nothing. */
     public static Manifest of(State state) {
         return new Manifest(
-                state.certifiedSummary(), hot -> state.certifiedTree(hot.table).subtreeRoots(HotTable.PIECE_LEVEL));
+                state.certifiedSummary(),
+                hot -> hot == HotTable.PAGE_ROOTS
+                        ? state.posts().volumeRoots()
+                        : state.certifiedTree(hot.table).subtreeRoots(HotTable.PIECE_LEVEL));
     }
 
     public StateSummary summary() {
@@ -48,16 +51,28 @@ public final class Manifest {
                 && (roots.isEmpty() || MerkleTree.of(roots).root().equals(extent.root()));
     }
 
+    /** The pages' roots in a released volume are no part of a snapshot. */
+    private int firstPieceOf(HotTable hot) {
+        return hot == HotTable.PAGE_ROOTS ? Math.toIntExact(summary.releasedVolumes()) : 0;
+    }
+
+    List<Hash> releasedVolumeRoots() {
+        return rootsOf(HotTable.PAGE_ROOTS).subList(0, firstPieceOf(HotTable.PAGE_ROOTS));
+    }
+
     List<PieceId> piecesOf(HotTable hot) {
         List<Hash> roots = rootsOf(hot);
-        return IntStream.range(0, roots.size())
+        return IntStream.range(firstPieceOf(hot), roots.size())
                 .mapToObj(piece -> new PieceId(hot.kind, piece, roots.get(piece)))
                 .toList();
     }
 
     boolean names(PieceId hotPiece) {
-        List<Hash> roots = rootsOf(HotTable.of(hotPiece.kind()));
-        return hotPiece.number() < roots.size() && roots.get(hotPiece.number()).equals(hotPiece.root());
+        HotTable hot = HotTable.of(hotPiece.kind());
+        List<Hash> roots = rootsOf(hot);
+        return hotPiece.number() >= firstPieceOf(hot)
+                && hotPiece.number() < roots.size()
+                && roots.get(hotPiece.number()).equals(hotPiece.root());
     }
 
     /** Whether these are all the leaves of a piece that this manifest names. */

@@ -21,8 +21,9 @@ public record PieceId(Kind kind, int number, Hash root, int offset) {
         COOPS,
         NUMBER_PAGES,
         RUNS,
+        ERASURES,
         PAGE_ROOTS,
-        /** One page of posts, with their bodies. */
+        /** The first posts of a page, with their bodies. Its offset says how many, since posts are only ever appended. */
         POSTS
     }
 

@@ -1,12 +1,15 @@
 package coop.tidewater.ledger.snapshot;
 
+import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Shredder;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Beside a good state it only fills the {@link Staging}. A second restoration, in place, then finds all that it needs there.
  */
 public final class Restoration {
-    private static final byte[] MARK = {1};
 
     public enum Place {
         STAGING,
@@ -41,6 +43,7 @@ public final class Restoration {
     private final WriteBehind disk;
     private final Staging staging;
     private final Place place;
+    private final long height;
     private final Set<PieceId> lacking = new HashSet<>();
     private final Queue<PieceId> unsought = new ArrayDeque<>();
     private final List<PieceId> unannounced = new ArrayList<>();
@@ -58,6 +61,7 @@ public final class Restoration {
         this.staging = staging;
         this.place = place;
         this.onDisk = onDisk;
+        this.height = block.height();
         need(PieceId.manifestOf(block));
     }
 
@@ -114,8 +118,20 @@ public final class Restoration {
                     held,
                     Table.MISSING_PAGES,
                     HotTable.PAGE_ROOTS.extentIn(offered.summary()).count());
+            writeVolumeRoots(held, offered.releasedVolumeRoots());
         }
         return true;
+    }
+
+    private void writeVolumeRoots(Store.View held, List<Hash> roots) {
+        if (place == Place.TABLES) {
+            var run = new Run.Builder(Table.VOLUME_ROOTS);
+            roots.forEach(root -> run.add(run.size(), root::encode));
+            var batch = new Batch();
+            batch.add(run.build());
+            disk.submit(batch);
+            deleteFrom(held, Table.VOLUME_ROOTS, roots.size());
+        }
     }
 
     /** An earlier restoration may have been on its way to a later block, with more records. */
@@ -157,6 +173,8 @@ public final class Restoration {
         batch.add(records);
         if (id.kind() == PieceId.Kind.PAGE_ROOTS) {
             batch.add(pagesChangedBy(id, records));
+        } else if (id.kind() == PieceId.Kind.ERASURES) {
+            deleteErasedBodies(records, batch);
         }
         disk.awaitRoom();
         disk.submit(batch);
@@ -169,11 +187,30 @@ public final class Restoration {
             List<Run> before = List.of(HotTable.PAGE_ROOTS.read(held, id.number(), id.offset()));
             for (int i = 0; i < roots.size(); i++) {
                 if (!Arrays.equals(Run.find(before, roots.key(i)).orElse(null), roots.value(i))) {
-                    changed.add(roots.key(i), MARK);
+                    changed.add(roots.key(i), MissingPages.Lack.RECORDS::encode);
                 }
             }
         }
         return changed.build();
+    }
+
+    /** Those of the posts that were erased while this node was away. */
+    private void deleteErasedBodies(Run erasures, Batch batch) {
+        var bodies = new Run.Builder(Table.POST_BODIES);
+        try (Store.View held = store.view()) {
+            for (int i = 0; i < erasures.size(); i++) {
+                long first = erasures.key(i) * Erasures.POSTS;
+                if (held.range(Table.POST_BODIES, first, first + Erasures.POSTS, 1)
+                                .size()
+                        > 0) {
+                    Decoder.whole(erasures.value(i), Erasures::decode).toBits().stream()
+                            .filter(place ->
+                                    store.get(Table.POST_BODIES, first + place).isPresent())
+                            .forEach(place -> bodies.add(first + place, new byte[0]));
+                }
+            }
+        }
+        Shredder.delete(bodies.build(), height, batch);
     }
 
     private void need(PieceId id) {

@@ -1,17 +1,11 @@
 package coop.tidewater.ledger.snapshot;
 
-import coop.tidewater.ledger.state.PostPage;
-import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
-import coop.tidewater.ledger.store.Table;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * The snapshots that this node serves: its last checkpoints, each a frozen view of the store and a manifest. Taking
@@ -24,6 +18,9 @@ public final class SnapshotStore implements AutoCloseable {
      */
     public static final int SNAPSHOTS = 64;
 
+    /** A frozen view keeps erased posts on the disk. */
+    private static final long MAX_AGE_MILLIS = 3600_000;
+
     private record Snapshot(Anchor block, Manifest manifest, Store.View view) {}
 
     private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
@@ -34,7 +31,19 @@ public final class SnapshotStore implements AutoCloseable {
         if (replaced != null) {
             replaced.view.close();
         }
-        if (byHeight.size() > SNAPSHOTS) {
+        while (byHeight.size() > SNAPSHOTS || isOldestOutdatedAt(block.header().timeMillis())) {
+            byHeight.pollFirstEntry().getValue().view.close();
+        }
+    }
+
+    private boolean isOldestOutdatedAt(long timeMillis) {
+        return byHeight.size() > 2
+                && timeMillis - byHeight.firstEntry().getValue().block.header().timeMillis() > MAX_AGE_MILLIS;
+    }
+
+    /** Without the blocks after it a snapshot is of no use. */
+    public synchronized void dropBelow(long height) {
+        while (byHeight.size() > 1 && byHeight.firstKey() < height) {
             byHeight.pollFirstEntry().getValue().view.close();
         }
     }
@@ -52,30 +61,17 @@ public final class SnapshotStore implements AutoCloseable {
                 .findFirst();
     }
 
-    /** Hashes every post of the newest snapshot that has arrived, and gives the first of a page that is wrong. */
-    public synchronized OptionalLong firstWrongPost() {
-        Store.View view = byHeight.lastEntry().getValue().view;
-        Run roots = view.range(Table.POST_PAGE_ROOTS, 0, Long.MAX_VALUE);
-        return IntStream.range(0, roots.size())
-                .mapToObj(page -> new PieceId(PieceId.Kind.POSTS, page, Hash.fromBytes(roots.value(page))))
-                .filter(id -> WholePage.read(view, id)
-                        .filter(page -> page.checkAgainst(id.root()).isEmpty())
-                        .isPresent())
-                .mapToLong(id -> (long) id.number() * PostPage.POSTS)
-                .findFirst();
-    }
-
     private static Optional<byte[]> read(Snapshot snapshot, PieceId id) {
         return switch (id.kind()) {
             case MANIFEST ->
                 id.equals(PieceId.manifestOf(snapshot.block.header()))
                         ? Optional.of(snapshot.manifest.bytes())
                         : Optional.empty();
-            case ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, PAGE_ROOTS ->
+            case ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PAGE_ROOTS ->
                 snapshot.manifest.names(id)
                         ? Optional.of(Chunk.read(snapshot.view, id).bytes())
                         : Optional.empty();
-            case POSTS -> WholePage.read(snapshot.view, id).map(WholePage::bytes);
+            case POSTS -> Optional.empty();
         };
     }
 

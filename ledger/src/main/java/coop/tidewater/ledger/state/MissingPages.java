@@ -1,54 +1,104 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The pages of posts whose roots are held, but not yet their contents. No block may change such a page, so its root
- * stays the one that the snapshot gave until it arrives. Any thread may use this.
+ * The pages of posts that this node lacks. After a snapshot it holds a page's root but not its records, and no block may change
+ * such a page until it arrives. After a peer's block it holds the records but not the bodies, which stops nothing but readers. Any
+ * thread may use this.
  */
 public final class MissingPages {
     private static final int MAX_PAGES_SOUGHT = 1024;
 
-    private final BitSet missing = new BitSet();
-    private final SequencedSet<Integer> soughtByReaders = new LinkedHashSet<>();
-    private final SequencedSet<Integer> awaitedByWriter = new LinkedHashSet<>();
-    private volatile int count;
+    public enum Lack {
+        RECORDS,
+        BODIES;
 
-    MissingPages(Store store) {
-        store.scan(Table.MISSING_PAGES, pages -> {
-            for (int i = 0; i < pages.size(); i++) {
-                missing.set(Math.toIntExact(pages.key(i)));
-            }
-        });
-        count = missing.cardinality();
+        public void encode(Encoder out) {
+            out.choice(this);
+        }
     }
 
-    public int count() {
-        return count;
+    /** Pages are counted from here, so that the sets are as long as what the node keeps, and not as the history. */
+    private final int firstPage;
+
+    private final BitSet missing = new BitSet();
+    private final BitSet lackingRecords = new BitSet();
+    private final SequencedSet<Integer> soughtByReaders = new LinkedHashSet<>();
+    private final SequencedSet<Integer> awaitedByWriter = new LinkedHashSet<>();
+
+    /** Those whose bodies have gone missing since the last checkpoint. Until then a restart finds them again, as it replays the blocks. */
+    private final NavigableSet<Integer> unsaved = new TreeSet<>();
+
+    MissingPages(Store store, int firstPage, long pageCount) {
+        this.firstPage = firstPage;
+        store.scan(Table.MISSING_PAGES, pages -> {
+            for (int i = 0; i < pages.size(); i++) {
+                if (pages.key(i) >= firstPage && pages.key(i) < pageCount) {
+                    int bit = Math.toIntExact(pages.key(i)) - firstPage;
+                    missing.set(bit);
+                    lackingRecords.set(
+                            bit, Decoder.whole(pages.value(i), in -> in.choice(Lack.values())) == Lack.RECORDS);
+                }
+            }
+        });
+    }
+
+    public synchronized int countFrom(int page) {
+        return missing.isEmpty()
+                ? 0
+                : missing.get(Math.clamp(page - firstPage, 0, missing.length()), missing.length())
+                        .cardinality();
     }
 
     public synchronized boolean contains(int page) {
-        return missing.get(page);
+        return page >= firstPage && missing.get(page - firstPage);
+    }
+
+    public synchronized boolean lacksRecords(int page) {
+        return page >= firstPage && lackingRecords.get(page - firstPage);
     }
 
     /** The newest missing page at or below this one, or -1. */
     public synchronized int atOrBelow(int page) {
-        return missing.previousSetBit(page);
+        int bit = page < firstPage ? -1 : missing.previousSetBit(page - firstPage);
+        return bit < 0 ? -1 : firstPage + bit;
     }
 
-    /** The page must already be readable from the disk. */
-    public synchronized void arrived(int page) {
-        missing.clear(page);
-        soughtByReaders.remove(page);
+    synchronized void lacksBodiesOf(int page) {
+        missing.set(page - firstPage);
+        unsaved.add(page);
+    }
+
+    /** What arrived must already be readable from the disk. */
+    public synchronized void arrived(int page, boolean isWhole) {
+        lackingRecords.clear(page - firstPage);
         awaitedByWriter.remove(page);
-        count--;
+        if (isWhole) {
+            missing.clear(page - firstPage);
+            soughtByReaders.remove(page);
+            unsaved.remove(page);
+        }
+    }
+
+    synchronized Run takeUnsaved() {
+        var marks = new Run.Builder(Table.MISSING_PAGES);
+        unsaved.forEach(page -> marks.add(page, Lack.BODIES::encode));
+        unsaved.clear();
+        return marks.build();
     }
 
     /** The page that a reader most recently went without, which is forgotten here. */
@@ -63,31 +113,35 @@ public final class MissingPages {
         return pages;
     }
 
-    void requireToRead(long post) {
-        if (count > 0 && noteIfMissing(soughtByReaders, post)) {
-            throw new NotHeldException("post " + post);
+    /** Moves the page to the front. */
+    synchronized NotHeldException missedBy(long readOfPost) {
+        note(soughtByReaders, pageOf(readOfPost));
+        return new NotHeldException("post " + readOfPost);
+    }
+
+    synchronized boolean hasAllRecords() {
+        return lackingRecords.isEmpty();
+    }
+
+    synchronized void requireRecordsOf(long[] posts) {
+        int[] lacking = LongStream.of(posts)
+                .mapToInt(MissingPages::pageOf)
+                .filter(this::lacksRecords)
+                .toArray();
+        IntStream.of(lacking).forEach(page -> note(awaitedByWriter, page));
+        if (lacking.length > 0) {
+            throw new NotHeldException("posts that the next block needs");
         }
     }
 
-    void requireToChange(LongStream posts) {
-        long lacking = 0;
-        for (long post : posts.toArray()) {
-            lacking += noteIfMissing(awaitedByWriter, post) ? 1 : 0;
-        }
-        if (lacking > 0) {
-            throw new NotHeldException("posts that the next block changes");
-        }
+    private static int pageOf(long post) {
+        return Math.toIntExact(PostPage.numberOf(post));
     }
 
-    private synchronized boolean noteIfMissing(SequencedSet<Integer> notes, long post) {
-        int page = Math.toIntExact(PostPage.numberOf(post));
-        if (!missing.get(page)) {
-            return false;
-        }
+    private static void note(SequencedSet<Integer> notes, int page) {
         notes.addLast(page);
         if (notes.size() > MAX_PAGES_SOUGHT) {
             notes.removeFirst();
         }
-        return true;
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.state;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Shredder;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
@@ -13,45 +14,82 @@ import coop.tidewater.ledger.tree.TrailingTree;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * The posts, which live on disk in {@link PostPage}s, with their bodies apart. It has the layers of a {@link HotArray},
- * and one more: certified pages stay in memory until a checkpoint saves them.
+ * The posts, which live on disk in {@link PostPage}s, with their bodies apart. It has the layers of a {@link HotArray}, and one more:
+ * certified pages stay in memory until a checkpoint saves them. Old pages may be dropped, and of a volume that is wholly dropped memory
+ * holds only the root. What it says of certified posts is for the writer, or for a reader that holds the {@link State}'s lock.
  */
-final class PostArray implements Records.Posts {
-    private record Changes(Run pages, Run pageRoots, Run bodies, Run erasures) {}
+public final class PostArray implements Records.Posts {
+    static final int VOLUME_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
+
+    /** @param bodiless the posts that came without their bodies */
+    private record Changes(Run pages, Run pageRoots, Run bodies, long[] bodiless, Run erasures) {}
 
     private final WriteBehind disk;
     private final TrailingTree pageTree = new TrailingTree();
     private final Map<Long, byte[]> unsavedPages = new HashMap<>();
     private final Deque<Changes> uncertifiedNewestFirst = new ArrayDeque<>();
-    private final SortedMap<Long, Post> changedPosts = new TreeMap<>();
-    private final SortedMap<Long, byte[]> changedBodies = new TreeMap<>();
+    private final SortedMap<Long, Post> addedPosts = new TreeMap<>();
+    private final SortedMap<Long, byte[]> addedBodies = new TreeMap<>();
     private final SortedMap<Long, byte[]> erasedBodies = new TreeMap<>();
     private final MissingPages missing;
     private long count;
     private long sealedCount;
+    private long firstKeptPage;
+
+    /** It is replaced and never changed, so that every snapshot's manifest can share it. */
+    private List<Hash> droppedVolumeRoots;
 
     PostArray(Store store, WriteBehind disk, long count) {
         this.disk = disk;
         this.count = count;
         this.sealedCount = count;
-        this.missing = new MissingPages(store);
-        store.scan(Table.POST_PAGE_ROOTS, roots -> pageTree.load(Nodes.of(roots)));
+        var volumes = new ArrayList<Run>(List.of(new Run.Builder(Table.VOLUME_ROOTS).build()));
+        store.scan(Table.VOLUME_ROOTS, volumes::add);
+        Run volumeRoots = requireDense(Run.joining(volumes), 0);
+        pageTree.beginWith(VOLUME_LEVEL, Nodes.of(volumeRoots));
+        this.droppedVolumeRoots = certifiedTree().subtreeRoots(VOLUME_LEVEL);
+        int firstRoot = certifiedTree().size();
+        store.scan(
+                Table.POST_PAGE_ROOTS,
+                roots -> pageTree.load(Nodes.of(
+                        requireDense(roots.from(firstRoot), certifiedTree().size()))));
+        this.firstKeptPage = Math.max(
+                firstRoot,
+                store.get(Table.FIRST_KEPT_PAGE, 0)
+                        .map(page -> Decoder.whole(page, Decoder::varint))
+                        .orElse(0L));
+        this.missing = new MissingPages(
+                store, Math.toIntExact(firstKeptPage), certifiedTree().size());
     }
+
+    private static Run requireDense(Run hashes, long firstKey) {
+        int size = hashes.size();
+        if (size > 0 && (hashes.key(size - 1) != firstKey + size - 1 || hashes.values().length != size * Hash.BYTES)) {
+            throw new NotHeldException("its state");
+        }
+        return hashes;
+    }
+
+    // The open block
 
     @Override
     public long count() {
@@ -59,42 +97,42 @@ final class PostArray implements Records.Posts {
     }
 
     @Override
-    public Optional<Post> get(long number) {
-        if (number >= count) {
-            return Optional.empty();
-        }
-        return Optional.ofNullable(changedPosts.get(number))
-                .or(() -> Optional.of(sealedPage(PostPage.numberOf(number)).get(number)));
+    public Post get(long number) {
+        return Objects.requireNonNullElseGet(
+                addedPosts.get(number),
+                () -> sealedPage(PostPage.numberOf(number)).get(number));
+    }
+
+    @Override
+    public Hash subtreeRoot(int levels, long index) {
+        return pageTree.applied().node(levels - Post.PAGE_LEVELS, Math.toIntExact(index));
     }
 
     @Override
     public long add(Post post, byte[] body) {
-        changedPosts.put(count, post);
-        changedBodies.put(count, body);
+        addedPosts.put(count, post);
+        addedBodies.put(count, body);
         return count++;
     }
 
     @Override
-    public void erase(long number, Post erased) {
-        changedPosts.put(number, erased);
-        changedBodies.remove(number);
+    public void deleteBody(long number) {
+        addedBodies.remove(number);
         erasedBodies.put(number, new byte[0]);
     }
 
-    MissingPages missing() {
-        return missing;
-    }
-
-    /** Throws unless every page is held that these actions could change. */
-    void requirePagesFor(List<Action> actions) {
-        if (missing.count() > 0) {
-            missing.requireToChange(actions.stream()
+    /** Throws unless the records are held of every page that these actions could need. */
+    void requirePagesFor(List<Action> actions, long releasedPages) {
+        if (!missing.hasAllRecords()) {
+            missing.requireRecordsOf(actions.stream()
                     .mapToLong(action -> switch (action.operation()) {
-                        case Operation.Erase(long post) when post < count -> post;
+                        case Operation.Erase erase
+                        when erase.post() < count && PostPage.numberOf(erase.post()) >= releasedPages -> erase.post();
                         case Operation.Publish _ -> count;
                         default -> Post.NONE;
                     })
-                    .filter(post -> post != Post.NONE));
+                    .filter(post -> post != Post.NONE)
+                    .toArray());
         }
     }
 
@@ -113,35 +151,50 @@ final class PostArray implements Records.Posts {
     StateSummary.Extent seal() {
         var pages = new Run.Builder(Table.POST_PAGES);
         var roots = new Run.Builder(Table.POST_PAGE_ROOTS);
-        while (!changedPosts.isEmpty()) {
-            long number = PostPage.numberOf(changedPosts.firstKey());
-            SortedMap<Long, Post> onPage = changedPosts.headMap((number + 1) * PostPage.POSTS);
+        while (!addedPosts.isEmpty()) {
+            long number = PostPage.numberOf(addedPosts.firstKey());
+            SortedMap<Long, Post> onPage = addedPosts.headMap((number + 1) * PostPage.POSTS);
             PostPage page = sealedPage(number).with(onPage);
             pages.add(number, page::encode);
             roots.add(number, page.root()::encode);
             onPage.clear();
         }
+        long[] bodiless = addedBodies.entrySet().stream()
+                .filter(body -> body.getValue().length == 0)
+                .mapToLong(Map.Entry::getKey)
+                .toArray();
+        LongStream.of(bodiless).forEach(addedBodies::remove);
         var changes = new Changes(
                 pages.build(),
                 roots.build(),
-                Run.of(Table.POST_BODIES, changedBodies),
+                Run.of(Table.POST_BODIES, addedBodies),
+                bodiless,
                 Run.of(Table.POST_BODIES, erasedBodies));
-        changedBodies.clear();
+        addedBodies.clear();
         erasedBodies.clear();
         sealedCount = count;
         uncertifiedNewestFirst.addFirst(changes);
         return new StateSummary.Extent(count, pageTree.apply(Nodes.of(changes.pageRoots)));
     }
 
-    void certifyOldest(Batch withBlock, Batch atCheckpoint) {
+    // Certified posts
+
+    void certifyOldest(long height, Batch withBlock, Batch atCheckpoint) {
         Changes changes = uncertifiedNewestFirst.removeLast();
         pageTree.certifyOldest();
         for (int i = 0; i < changes.pages.size(); i++) {
             unsavedPages.put(changes.pages.key(i), changes.pages.value(i));
         }
+        for (long post : changes.bodiless) {
+            // A block that is replayed from this node's own disk has its bodies there.
+            int page = (int) PostPage.numberOf(post);
+            if (missing.contains(page) || disk.get(Table.POST_BODIES, post).isEmpty()) {
+                missing.lacksBodiesOf(page);
+            }
+        }
         withBlock.add(changes.bodies);
-        // A body goes only with its page, so that the last checkpoint can always be served whole.
-        atCheckpoint.add(changes.erasures);
+        // A body goes only with the record of its erasure, so that the last checkpoint is always whole.
+        Shredder.delete(changes.erasures, height, atCheckpoint);
         atCheckpoint.add(changes.pages);
         atCheckpoint.add(changes.pageRoots);
     }
@@ -150,42 +203,73 @@ final class PostArray implements Records.Posts {
         unsavedPages.clear();
     }
 
+    public MissingPages missing() {
+        return missing;
+    }
+
     /** Its leaves are the pages' roots. */
-    DenseTree certifiedTree() {
+    public DenseTree certifiedTree() {
         return pageTree.certified();
     }
 
-    /** Takes what memory holds of a certified post's proof. */
-    Lookup lookUp(long number) {
-        missing.requireToRead(number);
-        int page = (int) PostPage.numberOf(number);
-        DenseTree tree = pageTree.certified();
-        return new Lookup(number, tree.leaf(page), tree.path(page), Optional.ofNullable(unsavedPages.get((long) page)));
+    /** The last may be of a volume that is not full. */
+    public List<Hash> volumeRoots() {
+        List<Hash> dropped = droppedVolumeRoots;
+        List<Hash> kept = certifiedTree().subtreeRoots(VOLUME_LEVEL, dropped.size());
+        return new AbstractList<>() {
+            @Override
+            public Hash get(int volume) {
+                return volume < dropped.size() ? dropped.get(volume) : kept.get(volume - dropped.size());
+            }
+
+            @Override
+            public int size() {
+                return dropped.size() + kept.size();
+            }
+        };
     }
 
-    record Lookup(long post, Hash pageRoot, List<Hash> pagePath, Optional<byte[]> unsavedPage) {}
-
-    /**
-     * Appends a post to a proof, from the disk. It needs no lock, because it checks what it reads: the result is empty
-     * if the disk does not hold what the lookup saw.
-     */
-    Optional<StateProof> complete(StateProof proof, Lookup lookup) {
-
-        return lookup.unsavedPage
-                .or(() -> disk.get(Table.POST_PAGES, PostPage.numberOf(lookup.post)))
-                .map(bytes -> Decoder.whole(bytes, PostPage::decode))
-                .flatMap(page -> page.prove(lookup.post, lookup.pageRoot, lookup.pagePath))
-                .flatMap(leaf -> bodyOf(lookup.post, Decoder.whole(leaf.record(), Post::decode))
-                        .map(body -> new StateProof(
-                                proof.summary(),
-                                Stream.concat(proof.leaves().stream(), Stream.of(leaf))
-                                        .toList(),
-                                body)));
+    public long firstKeptPage() {
+        return firstKeptPage;
     }
 
-    private Optional<byte[]> bodyOf(long number, Post post) {
-        return post.isErased()
-                ? Optional.of(new byte[0])
-                : disk.get(Table.POST_BODIES, number).filter(post::hasBody);
+    /** From now on the pages below this one are left to the archives. Gives what to save, before the disk drops them. */
+    Batch dropBelow(long page) {
+        int volumes = (int) (page / Post.PAGES_PER_VOLUME);
+        var roots = new Run.Builder(Table.VOLUME_ROOTS);
+        if (volumes > droppedVolumeRoots.size()) {
+            List<Hash> more = List.copyOf(volumeRoots().subList(0, volumes));
+            IntStream.range(droppedVolumeRoots.size(), volumes)
+                    .forEach(volume -> roots.add(volume, more.get(volume)::encode));
+            droppedVolumeRoots = more;
+            pageTree.forgetInside(VOLUME_LEVEL, volumes);
+        }
+        firstKeptPage = page;
+        var batch = new Batch();
+        batch.add(roots.build());
+        batch.add(Run.of(Table.FIRST_KEPT_PAGE, 0, out -> out.varint(page)));
+        return batch;
+    }
+
+    /** Takes what memory holds of a certified page and its proof. */
+    PageLookup lookUp(int page, Erasures erasures, long releasedPages) {
+        DenseTree tree = certifiedTree();
+        int level = page / Post.PAGES_PER_VOLUME < droppedVolumeRoots.size() ? VOLUME_LEVEL : 0;
+        PageLookup.Holding holding;
+        if (page < firstKeptPage || (page < releasedPages && missing.contains(page))) {
+            holding = PageLookup.Holding.ARCHIVED;
+        } else if (missing.contains(page)) {
+            holding = missing.lacksRecords(page) ? PageLookup.Holding.NOTHING : PageLookup.Holding.RECORDS;
+        } else {
+            holding = PageLookup.Holding.ALL;
+        }
+        return new PageLookup(
+                page,
+                holding,
+                level > 0,
+                tree.node(level, page >> level),
+                tree.pathFrom(level, page),
+                Optional.ofNullable(unsavedPages.get((long) page)),
+                erasures);
     }
 }

@@ -43,7 +43,7 @@ public final class PostPage {
         return Decoder.whole(posts.get(placeOf(post)), Post::decode);
     }
 
-    /** The page with some of its posts replaced or appended. */
+    /** The page with these posts appended. */
     public PostPage with(SortedMap<Long, Post> changes) {
         var newPosts = new ArrayList<>(posts);
         changes.forEach((number, post) -> setOrAppend(newPosts, placeOf(number), post.bytes()));

@@ -1,9 +1,11 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
@@ -17,8 +19,10 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -28,16 +32,19 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -54,7 +61,9 @@ public final class State implements Records {
     private final HotArray<Coop> coops;
     private final HotArray<NumberPage> numberPages;
     private final HotArray<RunRecord> runs;
+    private final HotArray<Erasures> erasures;
     private final PostArray posts;
+    private final PostReader postReader;
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
     private Governance governance;
 
@@ -74,7 +83,10 @@ public final class State implements Records {
         this.coops = new HotArray<>(store, Table.COOPS, Coop::decode);
         this.numberPages = new HotArray<>(store, Table.NUMBER_PAGES, NumberPage::decode);
         this.runs = new HotArray<>(store, Table.RUNS, RunRecord::decode);
+        this.erasures = new HotArray<>(store, Table.ERASURES, Erasures::decode);
         this.posts = new PostArray(store, disk, postCount);
+        this.postReader = new PostReader(disk, posts.missing());
+        this.governance = storedGovernance();
         var summary = new StateSummary(
                 accounts.certifiedExtent(),
                 spaces.certifiedExtent(),
@@ -82,13 +94,23 @@ public final class State implements Records {
                 governanceArray.certifiedExtent(),
                 coops.certifiedExtent(),
                 numberPages.certifiedExtent(),
-                runs.certifiedExtent());
+                runs.certifiedExtent(),
+                erasures.certifiedExtent(),
+                governance.archives().released().volumes());
         if (!summary.root().equals(anchor.header().stateRoot())) {
             throw new NotHeldException("its state");
         }
-        this.governance = Decoder.whole(governanceArray.certifiedBytes(0).orElseThrow(), Governance::decode);
         this.certified = new Sealed(summary, governance);
         this.anchor = anchor;
+    }
+
+    /** It is not known yet to be the certified one. */
+    private Governance storedGovernance() {
+        try {
+            return Decoder.whole(governanceArray.certifiedBytes(0).orElse(new byte[0]), Governance::decode);
+        } catch (MalformedException notWhole) {
+            throw new NotHeldException("its state");
+        }
     }
 
     @Override
@@ -117,8 +139,13 @@ public final class State implements Records {
     }
 
     @Override
-    public Posts posts() {
+    public PostArray posts() {
         return posts;
+    }
+
+    @Override
+    public Array<Erasures> erasures() {
+        return erasures;
     }
 
     @Override
@@ -134,11 +161,7 @@ public final class State implements Records {
 
     /** @throws NotHeldException if one of these actions might change a post that has not arrived */
     public void requirePostsFor(List<Action> actions) {
-        posts.requirePagesFor(actions);
-    }
-
-    public MissingPages missingPages() {
-        return posts.missing();
+        posts.requirePagesFor(actions, governance.archives().released().pages());
     }
 
     /** The certified tree over one of the tables that memory holds. Only the writer may use it. */
@@ -150,7 +173,7 @@ public final class State implements Records {
             case COOPS -> coops.certifiedTree();
             case NUMBER_PAGES -> numberPages.certifiedTree();
             case RUNS -> runs.certifiedTree();
-            case POST_PAGE_ROOTS -> posts.certifiedTree();
+            case ERASURES -> erasures.certifiedTree();
             default -> throw new IllegalArgumentException(table + " has no tree");
         };
     }
@@ -204,7 +227,9 @@ public final class State implements Records {
                 governanceArray.seal(),
                 coops.seal(),
                 numberPages.seal(),
-                runs.seal());
+                runs.seal(),
+                erasures.seal(),
+                governance.archives().released().volumes());
         uncertified.add(new Sealed(summary, governance));
         return summary.root();
     }
@@ -222,11 +247,27 @@ public final class State implements Records {
             atCheckpoint.add(coops.certifyOldest());
             atCheckpoint.add(numberPages.certifyOldest());
             atCheckpoint.add(runs.certifyOldest());
-            posts.certifyOldest(withBlock, atCheckpoint);
+            atCheckpoint.add(erasures.certifyOldest());
+            posts.certifyOldest(block.header().height(), withBlock, atCheckpoint);
             beforeReaders.run();
             certified = uncertified.remove();
             anchor = block;
         });
+    }
+
+    /** What a checkpoint saves beside the blocks' changes. It differs from node to node. */
+    public Run takeMissingBodies() {
+        return posts.missing().takeUnsaved();
+    }
+
+    /** Leaves the posts below this page to the archives, and gives what to save before the disk drops them. */
+    public Batch dropPostsBelow(long page) {
+        lock.writeLock().lock();
+        try {
+            return posts.dropBelow(page);
+        } finally {
+            lock.writeLock().unlock();
+        }
     }
 
     /** All that is certified can now be read from the disk. */
@@ -278,23 +319,74 @@ public final class State implements Records {
         return numberPages.certified(number).orElseThrow();
     }
 
-    public Answer read(Query<?> query) {
+    public Erasures certifiedErasures(long post) {
+        return reading(() -> erasures.certified(Erasures.numberFor(post)).orElse(Erasures.NONE));
+    }
+
+    /** The first so many posts of a page, for a peer, if they have that root. Bodies that are erased or not held are left empty. */
+    public Optional<WholePage> beginningOf(int page, int count, Hash root) {
+        return reading(() ->
+                        page < posts.certifiedTree().size() ? Optional.of(lookUp(page)) : Optional.<PageLookup>empty())
+                .flatMap(lookup -> postReader.beginning(lookup, count, root));
+    }
+
+    /** Hashes every post that is held, and gives the first of a page that is wrong. Only the writer may call it. */
+    public OptionalLong firstWrongPost() {
+        return IntStream.range(
+                        (int) posts.firstKeptPage(), posts.certifiedTree().size())
+                .mapToObj(this::lookUp)
+                .filter(lookup -> lookup.holding() == PageLookup.Holding.ALL)
+                .filter(lookup -> postReader
+                        .beginning(
+                                lookup,
+                                (int) Math.min(Post.PER_PAGE, certifiedPostCount() - lookup.firstPost()),
+                                lookup.root())
+                        .filter(page -> PostReader.hasEveryBody(page, lookup))
+                        .isEmpty())
+                .mapToLong(PageLookup::firstPost)
+                .findFirst();
+    }
+
+    private PageLookup lookUp(int page) {
+        return posts.lookUp(
+                page,
+                certifiedErasures((long) page * Post.PER_PAGE),
+                certified.governance.archives().released().pages());
+    }
+
+    public Answer read(Query<?> query, ArchiveSource archives) {
         while (true) {
             Begun begun = reading(() -> begin(query));
-            Optional<StateProof> proof =
-                    begun.post.isEmpty() ? Optional.of(begun.proof) : posts.complete(begun.proof, begun.post.get());
-            if (proof.isPresent()) {
-                return new Answer(proof.get(), begun.anchor);
+            if (begun.posts.isEmpty()) {
+                return new Answer(begun.proof, begun.anchor);
             }
-            // A later block may have changed the page or erased the body meanwhile. If none came, the disk is wrong.
-            if (reading(this::anchor).equals(begun.anchor)) {
-                throw StoreException.damaged("post " + begun.post.orElseThrow().post() + " is not as certified");
+            Unread unread = begun.posts.get();
+            Optional<PostReader.Found> found = query instanceof Query.OfPage
+                    ? postReader.fullPage(unread.page, archives)
+                    : postReader.post(unread.post, unread.page, archives);
+            if (found.isPresent()) {
+                List<StateProof.Leaf> leaves = Stream.of(
+                                begun.proof.leaves(), List.of(found.get().leaf()), unread.erasures)
+                        .flatMap(List::stream)
+                        .toList();
+                return new Answer(
+                        new StateProof(
+                                begun.proof.summary(), leaves, found.get().body()),
+                        begun.anchor);
+            }
+            // The page may have grown, lost a body or been dropped meanwhile. If nothing has happened, the disk is
+            // wrong.
+            if (reading(() ->
+                    anchor.equals(begun.anchor) && lookUp(unread.page.page()).holding() == unread.page.holding())) {
+                throw StoreException.damaged("post " + unread.post + " is not as certified");
             }
         }
     }
 
     /** As much of an answer as memory holds. */
-    private record Begun(Anchor anchor, StateProof proof, Optional<PostArray.Lookup> post) {}
+    private record Begun(Anchor anchor, StateProof proof, Optional<Unread> posts) {}
+
+    private record Unread(long post, PageLookup page, List<StateProof.Leaf> erasures) {}
 
     private Begun begin(Query<?> query) {
         return switch (query) {
@@ -305,6 +397,8 @@ public final class State implements Records {
             case Query.OfNumber(long account, long number) -> begin(proveNumber(account, number), Post.NONE);
             case Query.OfRun(long payer, String name) -> begin(proveRun(payer, name), Post.NONE);
             case Query.OfPost(long post) -> begin(List.of(), post);
+            case Query.OfPage(long page) ->
+                begin(List.of(), page < certifiedPostCount() / Post.PER_PAGE ? page * Post.PER_PAGE : Post.NONE);
             case Query.OfNewestPost(long space) -> begin(spaces.prove(space), newestPostOf(space));
         };
     }
@@ -312,7 +406,13 @@ public final class State implements Records {
     private Begun begin(List<StateProof.Leaf> leaves, long post) {
         boolean exists = post >= 0 && post < certifiedPostCount();
         var proof = new StateProof(certified.summary, leaves, new byte[0]);
-        return new Begun(anchor, proof, exists ? Optional.of(posts.lookUp(post)) : Optional.empty());
+        return new Begun(
+                anchor,
+                proof,
+                exists
+                        ? Optional.of(new Unread(
+                                post, lookUp((int) PostPage.numberOf(post)), erasures.prove(Erasures.numberFor(post))))
+                        : Optional.empty());
     }
 
     private List<StateProof.Leaf> proveNumber(long account, long number) {

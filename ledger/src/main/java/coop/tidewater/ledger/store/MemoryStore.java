@@ -97,6 +97,18 @@ public final class MemoryStore implements Store {
     }
 
     @Override
+    public synchronized long bytesFrom(Table table, long key) {
+        return records(table).tailMap(key).values().stream()
+                .mapToLong(value -> value.length)
+                .sum();
+    }
+
+    @Override
+    public void shred(Table table, long[] keys, Runnable whenDone) {
+        whenDone.run();
+    }
+
+    @Override
     public void close() {}
 
     private Replaced put(Table table, long key, byte @Nullable [] value) {

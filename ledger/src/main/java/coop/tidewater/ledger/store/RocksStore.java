@@ -15,21 +15,26 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
@@ -48,6 +53,11 @@ public final class RocksStore implements Store {
 
     private static final int SCAN_KEYS = 1 << 15;
     private static final int MAX_SCAN_READERS = 8;
+
+    /** About as many posts as one file holds. */
+    private static final int SHRED_KEYS = 1 << 18;
+
+    private static final System.Logger LOG = System.getLogger(RocksStore.class.getName());
 
     private final Path folder;
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -242,6 +252,52 @@ public final class RocksStore implements Store {
     @Override
     public void forgetBelow(Table table, long key) {
         run("prune", () -> database.deleteFilesInRanges(family(table), List.of(keyBytes(0), keyBytes(key)), false));
+    }
+
+    @Override
+    public long bytesFrom(Table table, long key) {
+        return call("measure", () -> {
+            try (var first = new Slice(keyBytes(key));
+                    var end = new Slice(keyBytes(Long.MAX_VALUE))) {
+                return database.getApproximateSizes(
+                                family(table),
+                                List.of(new Range(first, end)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
+    }
+
+    /** It may take hours, so it has a thread of its own, and lets the store close between two files. */
+    @Override
+    public void shred(Table table, long[] keys, Runnable whenDone) {
+        Thread.ofPlatform().name("ledger-shredder").daemon().start(() -> {
+            try {
+                // RocksDB's own log has the values too, until every table is flushed.
+                run("flush", () -> {
+                    try (var options = new FlushOptions().setWaitForFlush(true)) {
+                        database.flush(options, families);
+                    }
+                });
+                LongStream.of(keys)
+                        .map(key -> key - key % SHRED_KEYS)
+                        .distinct()
+                        .forEach(first -> compact(table, first, first + SHRED_KEYS));
+                whenDone.run();
+            } catch (StoreException e) {
+                LOG.log(System.Logger.Level.WARNING, "erased posts stay in the files until the next start", e);
+            }
+        });
+    }
+
+    private void compact(Table table, long firstKey, long endKey) {
+        run("compact", () -> {
+            try (var options = new CompactRangeOptions()
+                    .setExclusiveManualCompaction(false)
+                    .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
+                database.compactRange(family(table), keyBytes(firstKey), keyBytes(endKey), options);
+            }
+        });
     }
 
     @Override

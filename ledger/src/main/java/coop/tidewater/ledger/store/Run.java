@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Some of a table's records, in order of key; an empty value stands for a deletion. It never changes, and it is three
@@ -83,6 +84,16 @@ public final class Run {
 
     public int length(int index) {
         return ends[index] - start(index);
+    }
+
+    /** Without the records below that key. */
+    public Run from(long firstKey) {
+        if (size() == 0 || keys[0] >= firstKey) {
+            return this;
+        }
+        var rest = new Builder(table);
+        IntStream.range(0, size()).filter(i -> keys[i] >= firstKey).forEach(i -> rest.add(keys[i], value(i)));
+        return rest.build();
     }
 
     /** A run that deletes these records. */

@@ -22,6 +22,16 @@ public interface Store extends AutoCloseable {
     /** Frees the space of the records below this key, as far as that is cheap. Any of them may remain. */
     void forgetBelow(Table table, long key);
 
+    /** About how much room the records from this key on take. */
+    long bytesFrom(Table table, long key);
+
+    /**
+     * Rewrites whatever files still hold the values of these deleted records, and then calls back, perhaps on another thread, which may write.
+     *
+     * @param keys ascending
+     */
+    void shred(Table table, long[] keys, Runnable whenDone);
+
     @Override
     void close();
 

@@ -13,13 +13,20 @@ public enum Table {
     RUNS,
     POST_PAGES,
     POST_PAGE_ROOTS,
+    ERASURES,
+    /** The roots of the first so many volumes of posts, whose pages' roots this node has dropped. */
+    VOLUME_ROOTS,
+    /** One record: the page below which this node has dropped the posts. */
+    FIRST_KEPT_PAGE,
+    /** By an erased post, the height at which its body was deleted, until no file holds that any more. */
+    UNSHREDDED,
     RECEIPT_INDEX,
     LINE_SHEETS,
     LINE_VOLUMES,
 
     // As of the last certified block:
     POST_BODIES,
-    /** The pages of posts that a snapshot named, and that have not arrived yet. */
+    /** The pages of posts that have not arrived yet, or whose bodies have not. */
     MISSING_PAGES,
     BLOCK_HEADERS,
     BLOCK_BODIES,
@@ -44,8 +51,9 @@ public enum Table {
             COOPS,
             NUMBER_PAGES,
             RUNS,
-            POST_PAGES,
             POST_PAGE_ROOTS,
+            ERASURES,
+            VOLUME_ROOTS,
             POST_BODIES,
             MISSING_PAGES);
 }

@@ -10,7 +10,10 @@ public final class Cells {
     private static final int CHUNK_BITS = 11;
     private static final int CELLS_PER_CHUNK = 1 << CHUNK_BITS;
 
+    private static final byte[] FORGOTTEN = {};
+
     private final int widthBytes;
+    private int forgottenChunks;
     private byte[][] chunks = {new byte[0]};
 
     @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
@@ -23,7 +26,7 @@ public final class Cells {
     /** Makes room for this many cells in all. */
     public void reserve(int count) {
         int firstBytes = Math.min(count, CELLS_PER_CHUNK) * widthBytes;
-        if (chunks[0].length < firstBytes) {
+        if (forgottenChunks == 0 && chunks[0].length < firstBytes) {
             chunks[0] = Arrays.copyOf(
                     chunks[0], Math.clamp(2L * chunks[0].length, firstBytes, CELLS_PER_CHUNK * widthBytes));
         }
@@ -32,9 +35,16 @@ public final class Cells {
         if (held < needed) {
             chunks = Arrays.copyOf(chunks, needed);
             for (int chunk = held; chunk < needed; chunk++) {
-                chunks[chunk] = new byte[CELLS_PER_CHUNK * widthBytes];
+                chunks[chunk] = chunk < forgottenChunks ? FORGOTTEN : new byte[CELLS_PER_CHUNK * widthBytes];
             }
         }
+    }
+
+    /** The cells below this one will not be used again, and need no room. */
+    void forgetBelow(int cell) {
+        int before = forgottenChunks;
+        forgottenChunks = Math.max(before, cell >>> CHUNK_BITS);
+        Arrays.fill(chunks, Math.min(before, chunks.length), Math.min(forgottenChunks, chunks.length), FORGOTTEN);
     }
 
     /**

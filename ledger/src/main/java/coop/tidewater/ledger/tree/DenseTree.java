@@ -40,9 +40,14 @@ public final class DenseTree {
 
     /** The leaf's sibling first. */
     public List<Hash> path(int index) {
+        return pathFrom(0, index);
+    }
+
+    /** The part of a leaf's path from that level up. */
+    public List<Hash> pathFrom(int firstLevel, int index) {
         Objects.checkIndex(index, size);
         var path = new ArrayList<Hash>(levels.size());
-        for (int level = 0; level < levels.size(); level++) {
+        for (int level = firstLevel; level < levels.size(); level++) {
             int sibling = (index >>> level) ^ 1;
             if (sibling < width(level)) {
                 path.add(node(level, sibling));
@@ -53,12 +58,33 @@ public final class DenseTree {
 
     /** The roots of the subtrees of 2^level leaves, of which the last may have fewer. */
     public List<Hash> subtreeRoots(int level) {
+        return subtreeRoots(level, 0);
+    }
+
+    public List<Hash> subtreeRoots(int level, int first) {
         if (level >= levels.size()) {
             return size == 0 ? List.of() : List.of(root());
         }
-        return IntStream.range(0, width(level))
+        return IntStream.range(first, width(level))
                 .mapToObj(index -> node(level, index))
                 .toList();
+    }
+
+    /** Begins an empty tree with full subtrees of 2^level leaves, of which only the roots are known. */
+    void beginWith(int level, Nodes roots) {
+        if (roots.indexes.length > 0) {
+            IntStream.range(0, level).forEach(_ -> levels.add(new Cells(2 * Hash.BYTES)));
+            forgetInside(level, roots.indexes.length);
+            grow(roots.indexes.length << level);
+            climb(new Change(level, roots), levels.size() - 1);
+        }
+    }
+
+    /** Frees what lies below the roots of the first so many subtrees of 2^level leaves. They must be full, and never change again. */
+    void forgetInside(int level, int subtrees) {
+        for (int lower = 0; lower < Math.min(level, levels.size()); lower++) {
+            levels.get(lower).forgetBelow(subtrees << (level - lower - 1));
+        }
     }
 
     /** Sets these leaves. Those beyond the end must continue it without a gap. */
@@ -144,7 +170,7 @@ public final class DenseTree {
         return ((size - 1) >> level) + 1;
     }
 
-    private Hash node(int level, int index) {
+    public Hash node(int level, int index) {
         Cells pairs = levels.get(level);
         return Hash.decode(new Decoder(pairs.chunk(index / 2), offsetOf(index, pairs), Hash.BYTES));
     }

@@ -24,6 +24,22 @@ public final class TrailingTree {
         certified.apply(applied.update(leaves));
     }
 
+    /** See {@link DenseTree#beginWith}. */
+    public void beginWith(int level, Nodes roots) {
+        applied.beginWith(level, roots);
+        certified.beginWith(level, roots);
+    }
+
+    /** See {@link DenseTree#forgetInside}. */
+    public void forgetInside(int level, int subtrees) {
+        applied.forgetInside(level, subtrees);
+        certified.forgetInside(level, subtrees);
+    }
+
+    public DenseTree applied() {
+        return applied;
+    }
+
     public DenseTree certified() {
         return certified;
     }

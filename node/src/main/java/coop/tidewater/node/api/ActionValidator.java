@@ -94,6 +94,9 @@ final class ActionValidator {
         if (standing != Standing.OPEN) {
             return Optional.of(reads.finalWordOn(action).orElseGet(() -> Problem.of(standing, action)));
         }
+        if (action.lacksItsBody()) {
+            return Optional.of(new Problem(Code.MALFORMED, "a post must be sent with its body"));
+        }
         if (desk.holds(action)) {
             return Optional.empty(); // These very bytes have passed already.
         }

@@ -232,6 +232,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
                 }
                 case Request.Read _ when isHoldingUpActions() -> ticket.answer(SHED);
                 case Request.Blocks _, Request.StateHashAt _ -> downloads.add(ticket);
+                case Request.Read read when read.query() instanceof Query.OfPage -> downloads.add(ticket);
                 case Request.Read read
                 when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace ->
                     quickReads.add(ticket);

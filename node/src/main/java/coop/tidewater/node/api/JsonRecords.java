@@ -118,8 +118,8 @@ final class JsonRecords {
                 .put("author", AccountName.of(post.author()))
                 .put("time", Json.time(post.timeMillis()))
                 .put("previous", postNumber(post.previous()))
-                .put("erased", post.isErased())
-                .put("text", new String(whole.body(), UTF_8));
+                .put("erased", whole.isErased())
+                .put("text", new String(whole.text(), UTF_8));
     }
 
     private static @Nullable Long postNumber(long number) {

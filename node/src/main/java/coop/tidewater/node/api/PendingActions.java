@@ -128,7 +128,7 @@ final class PendingActions {
     }
 
     private void takeBack(Item item, Submission verdict) {
-        Pending entry = pending.remove(Hash.of(item.bytes()));
+        Pending entry = pending.remove(Action.of(item.bytes()).id());
         if (entry != null) {
             entry.waiters.forEach(ticket -> ticket.answer(refusal(verdict)));
         }

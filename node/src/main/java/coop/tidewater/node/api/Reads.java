@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -121,6 +122,9 @@ final class Reads {
     static Problem failed(RuntimeException cause) {
         if (cause instanceof OldBlocks.SpentException) {
             return new Problem(Code.OVERLOADED, String.valueOf(cause.getMessage()));
+        }
+        if (cause instanceof ArchivedException) {
+            return new Problem(Code.ARCHIVED, String.valueOf(cause.getMessage()));
         }
         if (cause instanceof NotHeldException) {
             return new Problem(Code.NOT_READY, cause.getMessage() + "; try again");

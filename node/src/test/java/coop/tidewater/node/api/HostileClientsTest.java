@@ -114,7 +114,7 @@ class HostileClientsTest {
 
     @Test
     void downloadsGetOnlyPartOfTheUplink() {
-        var post = new Operation.Publish(ScriptedNode.SQUARE, new byte[16_000]);
+        var post = Operation.Publish.unsalted(ScriptedNode.SQUARE, new byte[16_000]);
         node.order(Stream.generate(() -> node.sign(0, post)).limit(64).toList());
         long startNanos = System.nanoTime();
 
@@ -134,7 +134,7 @@ class HostileClientsTest {
         node = new ScriptedNode(
                 8, Optional.empty(), new ApiBudget(ScriptedNode.MEMORY_BYTES, 8, 2_000_000, () -> 0, () -> false));
         honest = transport.connect(node.api.address(), new Verifier(node.network));
-        node.order(List.of(node.sign(0, new Operation.Publish(ScriptedNode.SQUARE, new byte[16_000]))));
+        node.order(List.of(node.sign(0, Operation.Publish.unsalted(ScriptedNode.SQUARE, new byte[16_000]))));
         assertThatAMemberCanPay();
 
         var reads = new ArrayList<CompletableFuture<?>>();

@@ -103,7 +103,7 @@ class PendingActionsTest {
 
     @Test
     void whoeverIsOverAQuotaIsToldWhichAndForHowLong() throws Exception {
-        var post = new Operation.Publish(ScriptedNode.SQUARE, new byte[Post.MAX_BODY_BYTES]);
+        var post = Operation.Publish.unsalted(ScriptedNode.SQUARE, new byte[Post.MAX_TEXT_BYTES]);
         Action taken = node.sign(0, post);
         var waiting = client.submit(taken);
         node.submitted.take();

@@ -105,7 +105,7 @@ class UncountedMemoryTest {
     @Test
     void idleConnectionsThatOnceHadLongAnswers() throws IOException {
         node = new ScriptedNode(8, Optional.empty(), BUDGET);
-        node.order(List.of(node.sign(0, new Operation.Publish(ScriptedNode.SQUARE, new byte[16_000]))));
+        node.order(List.of(node.sign(0, Operation.Publish.unsalted(ScriptedNode.SQUARE, new byte[16_000]))));
         byte[] reads = RawClient.batch(Collections.nCopies(5, new Request.Read(new Query.OfPost(1), 0)));
         assertWithinTheBudget(300, client -> {
             client.openStream().send(frame(MESSAGE, new String(reads, ISO_8859_1)));

@@ -220,6 +220,7 @@ final class Specimens {
             long space = founding.addSpace("square", true);
             founding.grant(member, space, Role.ADMIN);
             founding.addPost(space, member, "hello".getBytes(UTF_8));
+            founding.addPost(space, member, "to be erased".getBytes(UTF_8));
             genesis = founding.finish("fuzz", GENESIS.roster(), Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
@@ -227,7 +228,8 @@ final class Specimens {
         Operation batch = new PaymentRun("May", List.of(transfer)).batch(0);
         // The gaps between their numbers give the account a page of numbers.
         List<Action> payments = LongStream.rangeClosed(1, 10)
-                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, i == 2 ? batch : transfer))
+                .mapToObj(i -> Action.sign(
+                        genesis.hash(), 0, KEY, 3 * i, i == 2 ? batch : i == 3 ? new Operation.Erase(1) : transfer))
                 .toList();
         var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
         BlockHeader header = ledger.apply(0, 0, 2, List.of(event)).orElseThrow().header();

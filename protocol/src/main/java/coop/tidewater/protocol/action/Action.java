@@ -7,6 +7,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
@@ -29,6 +30,9 @@ public final class Action implements Transaction {
     private static final int NETWORK_TAG_BYTES = 4;
 
     private final byte[] bytes;
+    /** The same array, but for a whole post. */
+    private final byte[] bareBytes;
+
     private final Hash id;
     private final long signer;
     private final PublicKey key;
@@ -44,12 +48,22 @@ public final class Action implements Transaction {
         this.key = PublicKey.decode(in);
         this.number = in.varint();
         this.expiryMillis = in.varint();
+        int operationStart = in.position();
         this.operation = Operation.decode(in);
         in.skip(Signature.BYTES);
         in.finish();
         require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
         this.bytes = bytes;
-        this.id = Hash.of(bytes);
+        this.bareBytes = operation instanceof Operation.Publish post && !post.isBare()
+                ? with(post.bare(), operationStart)
+                : bytes;
+        this.id = Hash.of(bareBytes);
+    }
+
+    private byte[] with(Operation other, int operationStart) {
+        var out = new Encoder(operationStart + 2 * Signature.BYTES).raw(bytes, 0, operationStart);
+        other.encode(out);
+        return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
     }
 
     public static Action sign(Hash network, long signer, SigningKey key, long number, Operation operation) {
@@ -72,8 +86,10 @@ public final class Action implements Transaction {
             Function<byte[], Signature> sign) {
         var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
         key.encode(out.varint(signer));
-        operation.encode(out.varint(number).varint(expiryMillis));
-        sign.apply(message(network, out.buffer(), out.size())).encode(out);
+        var signed = new Encoder().raw(out.varint(number).varint(expiryMillis).buffer(), 0, out.size());
+        (operation instanceof Operation.Publish post ? post.bare() : operation).encode(signed);
+        operation.encode(out);
+        sign.apply(message(network, signed.buffer(), signed.size())).encode(out);
         return of(out.toBytes());
     }
 
@@ -104,11 +120,34 @@ public final class Action implements Transaction {
         return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
     }
 
-    /** Whether its signature holds, and so does that of any new key in it. */
+    /** Whether it may be put in an event: it is signed, and nobody has stripped a post of its body. */
     public boolean verifies(Hash network) {
-        int signedBytes = bytes.length - Signature.BYTES;
-        var signature = Signature.of(Arrays.copyOfRange(bytes, signedBytes, bytes.length));
-        return isFor(network) && key.verifies(message(network, bytes, signedBytes), signature) && provesPossession();
+        return !lacksItsBody() && isSigned(network);
+    }
+
+    public boolean lacksItsBody() {
+        return operation instanceof Operation.Publish post && post.isBare();
+    }
+
+    /** As a block holds it: a post without its body. Not a copy: never change it. */
+    public byte[] bareBytes() {
+        return bareBytes;
+    }
+
+    /** The length with which it travels, whichever form this is. */
+    public int wholeLength() {
+        return operation instanceof Operation.Publish post
+                ? bareBytes.length - Hash.BYTES + Post.SALT_BYTES + post.textBytes()
+                : bytes.length;
+    }
+
+    /** Whether its signature holds, and so does that of any new key in it. */
+    public boolean isSigned(Hash network) {
+        int signedBytes = bareBytes.length - Signature.BYTES;
+        var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
+        return isFor(network)
+                && key.verifies(message(network, bareBytes, signedBytes), signature)
+                && provesPossession();
     }
 
     private boolean provesPossession() {
@@ -128,7 +167,7 @@ public final class Action implements Transaction {
         return out.raw(content, 0, length).toBytes();
     }
 
-    /** The hash of all of its bytes, signature included. */
+    /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
     @Override
     public Hash id() {
         return id;

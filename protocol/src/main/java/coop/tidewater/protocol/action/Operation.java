@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
@@ -17,6 +18,7 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -57,8 +59,8 @@ public sealed interface Operation {
             case 6 -> new Join(in.varint());
             case 7 -> new Leave(in.varint());
             case 8 -> new SetRole(in.varint(), in.varint(), Role.decode(in));
-            case 9 -> new Publish(in.varint(), in.bytes(Post.MAX_BODY_BYTES));
-            case 10 -> new Erase(in.varint());
+            case 9 -> Publish.decode(in);
+            case 10 -> Erase.decode(in);
             case 11 -> new AppointSteward(NewKey.decode(in));
             case 12 -> new Propose(Change.decode(in));
             case 13 -> new Approve(in.varint(), Change.decode(in));
@@ -216,15 +218,67 @@ public sealed interface Operation {
         }
     }
 
-    /** Posts to a space that the signer is in. */
-    record Publish(long space, byte[] body) implements Operation {
+    /**
+     * Posts to a space that the signer is in. It travels <em>whole</em>, with its body. What is signed, named by the action's id and kept
+     * in a block is its <em>bare</em> form, with the body's hash instead, so the body can be erased and every proof still holds.
+     *
+     * @param body the salt and the text; empty in the bare form
+     */
+    record Publish(long space, int textBytes, Hash bodyHash, byte[] body) implements Operation {
+        private static final SecureRandom SALTS = new SecureRandom();
+
         public Publish {
-            require(body.length >= 1 && body.length <= Post.MAX_BODY_BYTES, "a post has from 1 byte to 16 KiB");
+            require(textBytes >= 1 && textBytes <= Post.MAX_TEXT_BYTES, "a post has from 1 byte to 16 KiB");
+        }
+
+        /** With a new random salt. */
+        public static Publish of(long space, byte[] text) {
+            byte[] body = unsaltedBody(text);
+            var salt = new byte[Post.SALT_BYTES];
+            SALTS.nextBytes(salt);
+            System.arraycopy(salt, 0, body, 0, salt.length);
+            return ofBody(space, body);
+        }
+
+        /** For where the same text must give the same bytes. Once it is erased, it can still be guessed. */
+        public static Publish unsalted(long space, byte[] text) {
+            return ofBody(space, unsaltedBody(text));
+        }
+
+        public static byte[] unsaltedBody(byte[] text) {
+            var body = new byte[Post.SALT_BYTES + text.length];
+            System.arraycopy(text, 0, body, Post.SALT_BYTES, text.length);
+            return body;
+        }
+
+        public static Publish ofBody(long space, byte[] body) {
+            return new Publish(space, body.length - Post.SALT_BYTES, Hash.of(body), body);
+        }
+
+        public boolean isBare() {
+            return body.length == 0;
+        }
+
+        Publish bare() {
+            return new Publish(space, textBytes, bodyHash, new byte[0]);
+        }
+
+        private static Publish decode(Decoder in) {
+            long space = in.varint();
+            int textBytes = in.varint(Post.MAX_TEXT_BYTES);
+            return in.flag()
+                    ? ofBody(space, in.raw(Post.SALT_BYTES + textBytes))
+                    : new Publish(space, textBytes, Hash.decode(in), new byte[0]);
         }
 
         @Override
         public void encode(Encoder out) {
-            out.octet(9).varint(space).bytes(body);
+            out.octet(9).varint(space).varint(textBytes).flag(!isBare());
+            if (isBare()) {
+                bodyHash.encode(out);
+            } else {
+                out.raw(body);
+            }
         }
     }
 
@@ -236,11 +290,55 @@ public sealed interface Operation {
         }
     }
 
-    /** Removes the body of one of the signer's own posts. */
-    record Erase(long post) implements Operation {
+    /**
+     * Removes the body of one of the signer's own posts. Nodes may have dropped a post that is released, and applying a block never reads an
+     * archive. So for such a post the action must itself prove who wrote it.
+     */
+    record Erase(long post, Optional<Authorship> proof) implements Operation {
+        /** @param path from the post to the root of its volume; or of its page, while the volume is not wholly released */
+        public record Authorship(Post record, List<Hash> path) {
+            public Authorship {
+                require(
+                        path.size() == Post.PAGE_LEVELS || path.size() == Post.VOLUME_LEVELS,
+                        "an erasure's path leads to a page or a volume");
+            }
+        }
+
+        public Erase(long post) {
+            this(post, Optional.empty());
+        }
+
+        /** From the verified answer to a read of that post, with as much of its path as can no longer change. */
+        public static Erase of(long post, StateProof read) {
+            long count = read.summary().posts().count();
+            int levels =
+                    post >> Post.VOLUME_LEVELS < count >> Post.VOLUME_LEVELS ? Post.VOLUME_LEVELS : Post.PAGE_LEVELS;
+            if (post >> levels >= count >> levels) {
+                return new Erase(post);
+            }
+            StateProof.Leaf leaf = read.leaves().getFirst();
+            return new Erase(
+                    post,
+                    Optional.of(new Authorship(
+                            Decoder.whole(leaf.record(), Post::decode),
+                            leaf.path().subList(0, levels))));
+        }
+
+        private static Erase decode(Decoder in) {
+            return new Erase(
+                    in.varint(),
+                    in.flag()
+                            ? Optional.of(new Authorship(Post.decode(in), in.list(Post.VOLUME_LEVELS, Hash::decode)))
+                            : Optional.empty());
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(10).varint(post);
+            out.octet(10).varint(post).flag(proof.isPresent());
+            proof.ifPresent(given -> {
+                given.record.encode(out);
+                out.list(given.path, Hash::encode);
+            });
         }
     }
 

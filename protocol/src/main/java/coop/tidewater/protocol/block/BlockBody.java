@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * What a block did: the evidence that convicted nodes in it, the actions that took positions, in order, and any ruling. It is
- * enough to reach the block's state without checking a signature, and to rebuild any of its receipts.
+ * enough to reach the block's state without checking a signature, and to rebuild any of its receipts. It holds no post's text.
  */
 public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<Ruling> ruling) {
     /** What one position holds. */
@@ -47,8 +47,7 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
         }
 
         void encode(Encoder out) {
-            action.encode(out);
-            outcome.encode(out);
+            outcome.encode(out.bytes(action.bareBytes()));
         }
     }
 
@@ -104,7 +103,7 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
 
     public byte[] bytes() {
         var out = new Encoder(entries.stream()
-                        .mapToInt(entry -> entry.action().bytes().length + 8)
+                        .mapToInt(entry -> entry.action().bareBytes().length + 8)
                         .sum()
                 + 8);
         encode(out);

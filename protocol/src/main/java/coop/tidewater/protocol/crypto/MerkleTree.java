@@ -32,6 +32,10 @@ public final class MerkleTree {
         return levels.getFirst().length;
     }
 
+    public Hash leaf(int index) {
+        return levels.getFirst()[index];
+    }
+
     public Hash root() {
         return size() == 0 ? Merkle.EMPTY_ROOT : levels.getLast()[0];
     }

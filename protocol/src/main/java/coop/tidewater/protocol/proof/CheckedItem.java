@@ -24,7 +24,7 @@ public sealed interface CheckedItem {
     /** A fork proof for another epoch's roster. An honest node may carry one over the seam; it is ignored. */
     record Outdated() implements CheckedItem {}
 
-    /** Malformed, or with a signature that does not hold. It convicts the creator of the event that holds it. */
+    /** Malformed, stripped of its body, or with a signature that does not hold. It convicts the creator of the event that holds it. */
     record Forged() implements CheckedItem {}
 
     static CheckedItem of(Item item, Hash network, Roster roster) {
@@ -42,7 +42,7 @@ public sealed interface CheckedItem {
         try {
             if (!ForkProof.isOne(item)) {
                 Action action = Action.of(item.bytes());
-                return verifies.test(action) ? new Signed(action) : new Forged();
+                return !action.lacksItsBody() && verifies.test(action) ? new Signed(action) : new Forged();
             }
             ForkProof proof = Decoder.whole(item.bytes(), ForkProof::decode);
             if (proof.epoch() != roster.epoch()) {

@@ -4,6 +4,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
@@ -54,10 +55,41 @@ final class ProofReader {
 
     Optional<WholePost> post(long number) {
         return next(proof.summary().posts(), number, Post::decode).map(post -> {
-            UnprovedException.check(post.hasBody(proof.body()), "the body is not the post's");
+            boolean isErased = erasuresFor(number).has(number);
+            UnprovedException.check(
+                    isErased ? proof.body().length == 0 : post.hasBody(proof.body()), "the body is not the post's");
             bodyRead = true;
             return new WholePost(number, post, proof.body());
         });
+    }
+
+    /** Its leaf has no record, only the path from the page's root. */
+    Optional<WholePage> fullPage(long number) {
+        StateSummary.Extent posts = proof.summary().posts();
+        if (number < 0 || number >= posts.count() / Post.PER_PAGE) {
+            return Optional.empty();
+        }
+        WholePage page = WholePage.fromBytes(number, proof.body());
+        UnprovedException.check(leaves.hasNext(), "the page has no path");
+        StateProof.Leaf leaf = leaves.next();
+        long pages = Math.ceilDiv(posts.count(), Post.PER_PAGE);
+        UnprovedException.check(
+                leaf.record().length == 0
+                        && page.posts().size() == Post.PER_PAGE
+                        && Merkle.verifies(page.tree().root(), number, pages, leaf.path(), posts.root()),
+                "the page is not in the state");
+        Erasures erasures = erasuresFor(number * Post.PER_PAGE);
+        UnprovedException.check(
+                page.hasOnlyTrueBodies()
+                        && page.posts().stream().allMatch(post -> post.isErased() == erasures.has(post.number())),
+                "a body is not its post's");
+        bodyRead = true;
+        return Optional.of(page);
+    }
+
+    private Erasures erasuresFor(long post) {
+        return next(proof.summary().erasures(), Erasures.numberFor(post), Erasures::decode)
+                .orElse(Erasures.NONE);
     }
 
     void finish() {

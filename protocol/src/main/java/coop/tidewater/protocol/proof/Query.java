@@ -6,6 +6,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
@@ -36,6 +37,7 @@ public sealed interface Query<T> {
             case 6 -> new OfRun(in.varint(), in.text(RunId.MAX_NAME_BYTES));
             case 8 -> new OfCoop(in.varint());
             case 9 -> new OfNumber(in.varint(), in.varint());
+            case 20 -> new OfPage(in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
         };
     }
@@ -80,6 +82,19 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(3).varint(post);
+        }
+    }
+
+    /** What archives keep. A page that is not full yet counts as absent. */
+    record OfPage(long page) implements Query<WholePage> {
+        @Override
+        public Optional<WholePage> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.fullPage(page));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(20).varint(page);
         }
     }
 

@@ -1,7 +1,6 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
@@ -13,7 +12,7 @@ import java.util.List;
  * open it, so it cannot pass for the answer to another.
  *
  * @param leaves the records that the query reads and that exist, in the order in which it reads them
- * @param body of the post that it reads, or empty
+ * @param body of the post that it reads, or the page of posts, or empty
  */
 public record StateProof(StateSummary summary, List<Leaf> leaves, byte[] body) {
     private static final int MAX_LEAVES = RunRecord.MAX_DEPTH;
@@ -33,7 +32,7 @@ public record StateProof(StateSummary summary, List<Leaf> leaves, byte[] body) {
 
     public static StateProof decode(Decoder in) {
         return new StateProof(
-                StateSummary.decode(in), in.list(MAX_LEAVES, Leaf::decode), in.bytes(Post.MAX_BODY_BYTES));
+                StateSummary.decode(in), in.list(MAX_LEAVES, Leaf::decode), in.bytes(WholePage.MAX_BYTES));
     }
 
     public void encode(Encoder out) {

@@ -1,49 +1,46 @@
 package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.Optional;
 
 /**
- * A post without its body, which the state holds by hash so that it can arrive later or be erased.
+ * A post without its body, which is a salt and then the text. The record never changes: {@link Erasures} says which bodies are gone,
+ * and without the salt nobody can test a guess at the text against the hash.
  *
  * @param previous the number of the space's post before this one, or {@link #NONE}
- * @param bodyHash empty once the post is erased
  */
-public record Post(long space, long author, long timeMillis, long previous, Optional<Hash> bodyHash)
-        implements StateRecord {
-    public static final int MAX_BODY_BYTES = 16 * 1024;
-    /** Posts are stored, fetched and archived in pages. */
-    public static final int PER_PAGE = 256;
-
+public record Post(long space, long author, long timeMillis, long previous, Hash bodyHash) implements StateRecord {
+    public static final int SALT_BYTES = 16;
+    public static final int MAX_TEXT_BYTES = 16 * 1024;
+    public static final int MAX_BODY_BYTES = SALT_BYTES + MAX_TEXT_BYTES;
     public static final long NONE = -1;
 
-    public boolean isErased() {
-        return bodyHash.isEmpty();
-    }
+    /** Posts are stored, fetched and archived in pages. A page is a subtree of the posts' tree, so many levels high. */
+    public static final int PAGE_LEVELS = 8;
 
-    public Post erased() {
-        return new Post(space, author, timeMillis, previous, Optional.empty());
-    }
+    public static final int PER_PAGE = 1 << PAGE_LEVELS;
 
-    /** An erased post has the empty body. */
+    /** Of a volume that the archives hold, a node keeps only the root. */
+    public static final int VOLUME_LEVELS = 18;
+
+    public static final int PAGES_PER_VOLUME = 1 << (VOLUME_LEVELS - PAGE_LEVELS);
+
     public boolean hasBody(byte[] body) {
-        return bodyHash.map(hash -> hash.equals(Hash.of(body))).orElse(body.length == 0);
+        return bodyHash.equals(Hash.of(body));
+    }
+
+    public Hash leafHash() {
+        return Merkle.leafHash(bytes());
     }
 
     public static Post decode(Decoder in) {
-        return new Post(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.varint() - 1,
-                in.flag() ? Optional.of(Hash.decode(in)) : Optional.empty());
+        return new Post(in.varint(), in.varint(), in.varint(), in.varint() - 1, Hash.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-        out.varint(space).varint(author).varint(timeMillis).varint(previous + 1).flag(!isErased());
-        bodyHash.ifPresent(hash -> hash.encode(out));
+        bodyHash.encode(out.varint(space).varint(author).varint(timeMillis).varint(previous + 1));
     }
 }

@@ -11,6 +11,11 @@ public record Reach(long height, long pages) {
         return height >= other.height && pages >= other.pages;
     }
 
+    /** Those of which it has every page. */
+    public long volumes() {
+        return pages / Post.PAGES_PER_VOLUME;
+    }
+
     public Reach max(Reach other) {
         return new Reach(Math.max(height, other.height), Math.max(pages, other.pages));
     }

@@ -8,6 +8,8 @@ import coop.tidewater.protocol.wire.Encoder;
 /**
  * The top of the state. Each kind of record is a dense array, numbered in order of creation, under an RFC 6962 tree. A
  * record is absent exactly if its number is not below its array's count. The governance array holds one record.
+ *
+ * @param releasedVolumes how many volumes of posts are wholly released, so that a snapshot has only their roots
  */
 public record StateSummary(
         Extent accounts,
@@ -16,7 +18,9 @@ public record StateSummary(
         Extent governance,
         Extent coops,
         Extent numberPages,
-        Extent runs) {
+        Extent runs,
+        Extent erasures,
+        long releasedVolumes) {
     private static final String DOMAIN = "commons/state/1";
 
     public record Extent(long count, Hash root) {
@@ -46,7 +50,9 @@ public record StateSummary(
                 Extent.decode(in),
                 Extent.decode(in),
                 Extent.decode(in),
-                Extent.decode(in));
+                Extent.decode(in),
+                Extent.decode(in),
+                in.varint());
     }
 
     public void encode(Encoder out) {
@@ -57,5 +63,7 @@ public record StateSummary(
         coops.encode(out);
         numberPages.encode(out);
         runs.encode(out);
+        erasures.encode(out);
+        out.varint(releasedVolumes);
     }
 }

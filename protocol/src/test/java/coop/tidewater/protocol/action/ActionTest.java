@@ -25,7 +25,7 @@ class ActionTest {
 
     @Test
     void theLargestPostFitsInAnItem() {
-        var post = new Operation.Publish(Long.MAX_VALUE, new byte[Post.MAX_BODY_BYTES]);
+        var post = Operation.Publish.unsalted(Long.MAX_VALUE, new byte[Post.MAX_TEXT_BYTES]);
         assertThat(Action.sign(NETWORK, Long.MAX_VALUE, KEY, Action.MAX_NUMBER, Long.MAX_VALUE, post)
                         .bytes())
                 .hasSizeLessThanOrEqualTo(Item.MAX_BYTES);

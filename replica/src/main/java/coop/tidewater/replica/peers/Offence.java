@@ -17,6 +17,8 @@ public enum Offence {
     LOST_FORWARD(Role.FORWARDEE, 10_000),
     /** It did not answer in time for something that it should hold. */
     UNANSWERED(Role.SOURCE, 1_000),
+    /** Its page of posts lacked a body. It may only be ahead, and have erased that. */
+    STRIPPED_PAGE(Role.SOURCE, 5_000),
     FORGED_ANSWER(Role.SOURCE, 60_000),
     BAD_SIGNATURE(Role.SENDER, 200),
     BAD_SHARE(Role.SIGNER, 60_000);

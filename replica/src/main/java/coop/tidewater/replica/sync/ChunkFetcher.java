@@ -121,6 +121,11 @@ public final class ChunkFetcher {
             }
             return;
         }
+        if (delivery == Delivery.STRIPPED && isStillLacking) {
+            peers.reputation().report(peer, Offence.STRIPPED_PAGE);
+            fetcher.want(id, SLOW_MILLIS);
+            return;
+        }
         if (isStillLacking || delivery == Delivery.KEPT) {
             unasked.remove(id);
             urgent.remove(id);

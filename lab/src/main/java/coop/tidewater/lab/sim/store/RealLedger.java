@@ -9,7 +9,6 @@ import coop.tidewater.ledger.Toll;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
-import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
@@ -78,9 +77,7 @@ public final class RealLedger implements NodeLedger {
 
     @Override
     public long keptFromHeight() {
-        return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY
-                ? skippedHeight + 1
-                : keptFor(SnapshotStore.SNAPSHOTS);
+        return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY ? skippedHeight + 1 : keptFor(Ledger.MIN_SNAPSHOTS);
     }
 
     private long keptFor(long checkpoints) {

@@ -1,0 +1,21 @@
+package coop.tidewater.ledger.archive;
+
+import java.util.function.Function;
+
+/** The archives, as a node reads them. Applying a block never does. */
+public interface ArchiveSource {
+    /** For a thread that must not wait for an archive. Its caller can then try again on one that may. */
+    ArchiveSource NONE = new ArchiveSource() {
+        @Override
+        public <T> T fromAny(String what, Function<ArchiveReader, T> readAndVerify) {
+            throw new ArchivedException("only the archives hold " + what);
+        }
+    };
+
+    /**
+     * Tries one archive after another, until the function returns. It throws if what it reads is missing or wrong.
+     *
+     * @throws ArchivedException if none gave it
+     */
+    <T> T fromAny(String what, Function<ArchiveReader, T> readAndVerify);
+}

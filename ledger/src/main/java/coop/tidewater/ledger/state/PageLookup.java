@@ -1,0 +1,35 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Erasures;
+import coop.tidewater.protocol.state.Post;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What memory holds of a certified page of posts, taken under the state's lock.
+ *
+ * @param root the page's; or its volume's, if that is all that the node still holds
+ * @param path from there to the root of all posts
+ */
+record PageLookup(
+        int page,
+        Holding holding,
+        boolean isVolumes,
+        Hash root,
+        List<Hash> path,
+        Optional<byte[]> unsavedPage,
+        Erasures erasures) {
+    enum Holding {
+        ALL,
+        /** Some bodies are on their way. */
+        RECORDS,
+        /** It is on its way. */
+        NOTHING,
+        ARCHIVED
+    }
+
+    long firstPost() {
+        return (long) page * Post.PER_PAGE;
+    }
+}

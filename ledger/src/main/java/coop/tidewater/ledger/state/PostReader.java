@@ -1,0 +1,164 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.state.PageLookup.Holding;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what a {@link PageLookup} leaves open, from the disk or from an archive. It needs no lock, because it checks what it reads: a result
+ * is empty if the disk does not hold what the lookup saw. No erased body gets past it, whoever still holds one.
+ */
+final class PostReader {
+    private static final int CACHED_VOLUMES = 64;
+
+    /** What goes into a proof. */
+    record Found(StateProof.Leaf leaf, byte[] body) {}
+
+    private record Archived(WholePage page, MerkleTree tree, List<Hash> path) {}
+
+    private final WriteBehind disk;
+    private final MissingPages missing;
+    private final AtomicReferenceArray<@Nullable MerkleTree> volumes = new AtomicReferenceArray<>(CACHED_VOLUMES);
+
+    PostReader(WriteBehind disk, MissingPages missing) {
+        this.disk = disk;
+        this.missing = missing;
+    }
+
+    Optional<Found> post(long number, PageLookup lookup, ArchiveSource archives) {
+        if (lookup.holding() == Holding.ARCHIVED) {
+            return Optional.of(archives.fromAny("post " + number, archive -> {
+                Archived found = fetch(lookup, archive);
+                int place = (int) (number - lookup.firstPost());
+                WholePost whole = checked(found.page.posts().get(place), lookup);
+                return new Found(
+                        new StateProof.Leaf(whole.post().bytes(), joined(found.tree.path(place), found.path)),
+                        whole.body());
+            }));
+        }
+        return orMissed(
+                number,
+                lookup,
+                records(lookup)
+                        .flatMap(page -> page.prove(number, lookup.root(), lookup.path()))
+                        .flatMap(leaf -> bodyOf(number, Decoder.whole(leaf.record(), Post::decode), lookup)
+                                .map(body -> new Found(leaf, body))));
+    }
+
+    Optional<Found> fullPage(PageLookup lookup, ArchiveSource archives) {
+        if (lookup.holding() == Holding.ARCHIVED) {
+            return Optional.of(archives.fromAny("page " + lookup.page() + " of the posts", archive -> {
+                Archived found = fetch(lookup, archive);
+                var page = new WholePage(found.page.posts().stream()
+                        .map(whole -> checked(whole, lookup))
+                        .toList());
+                return new Found(new StateProof.Leaf(new byte[0], found.path), page.bytes());
+            }));
+        }
+        return orMissed(
+                lookup.firstPost(),
+                lookup,
+                beginning(lookup, Post.PER_PAGE, lookup.root())
+                        .filter(page -> hasEveryBody(page, lookup))
+                        .map(page -> new Found(new StateProof.Leaf(new byte[0], lookup.path()), page.bytes())));
+    }
+
+    static boolean hasEveryBody(WholePage page, PageLookup lookup) {
+        return page.posts().stream()
+                .allMatch(whole -> !whole.isErased() || lookup.erasures().has(whole.number()));
+    }
+
+    /** The first so many posts of a page on the disk, if they have that root, with such bodies as are held. */
+    Optional<WholePage> beginning(PageLookup lookup, int count, Hash root) {
+        return records(lookup)
+                .filter(page -> count > 0 && count <= page.size())
+                .map(page -> LongStream.range(lookup.firstPost(), lookup.firstPost() + count)
+                        .mapToObj(number -> {
+                            Post post = page.get(number);
+                            return new WholePost(
+                                    number, post, bodyOf(number, post, lookup).orElse(new byte[0]));
+                        })
+                        .toList())
+                .map(WholePage::new)
+                .filter(page -> page.tree().root().equals(root));
+    }
+
+    private Optional<Found> orMissed(long post, PageLookup lookup, Optional<Found> found) {
+        if (found.isEmpty() && lookup.holding() != Holding.ALL) {
+            throw missing.missedBy(post);
+        }
+        return found;
+    }
+
+    /** A peer that lags may want a page that is released and whose bodies never came here, so that is tried too. */
+    private Optional<PostPage> records(PageLookup lookup) {
+        return lookup.unsavedPage()
+                .or(() -> disk.get(Table.POST_PAGES, lookup.page()))
+                .map(bytes -> Decoder.whole(bytes, PostPage::decode));
+    }
+
+    private Optional<byte[]> bodyOf(long number, Post post, PageLookup lookup) {
+        return lookup.erasures().has(number)
+                ? Optional.of(new byte[0])
+                : disk.get(Table.POST_BODIES, number).filter(post::hasBody);
+    }
+
+    private Archived fetch(PageLookup lookup, ArchiveReader archive) {
+        Hash root = lookup.root();
+        List<Hash> path = lookup.path();
+        if (lookup.isVolumes()) {
+            MerkleTree volume = volumeOf(lookup, archive);
+            root = volume.leaf(lookup.page() % Post.PAGES_PER_VOLUME);
+            path = joined(volume.path(lookup.page() % Post.PAGES_PER_VOLUME), path);
+        }
+        WholePage page = WholePage.fromBytes(
+                lookup.page(),
+                ArchivedPosts.answer(archive, lookup.page()).proof().body());
+        MerkleTree tree = page.tree();
+        UnprovedException.check(
+                tree.root().equals(root), "its page " + lookup.page() + " of the posts is not the certified one");
+        return new Archived(page, tree, path);
+    }
+
+    private MerkleTree volumeOf(PageLookup lookup, ArchiveReader archive) {
+        int number = lookup.page() / Post.PAGES_PER_VOLUME;
+        MerkleTree volume = volumes.get(number % CACHED_VOLUMES);
+        if (volume == null || !volume.root().equals(lookup.root())) {
+            volume = ArchivedPosts.roots(archive, number);
+            UnprovedException.check(
+                    volume.root().equals(lookup.root()),
+                    "its roots of volume " + number + " are not the certified ones");
+            volumes.set(number % CACHED_VOLUMES, volume);
+        }
+        return volume;
+    }
+
+    private static WholePost checked(WholePost whole, PageLookup lookup) {
+        if (lookup.erasures().has(whole.number())) {
+            return new WholePost(whole.number(), whole.post(), new byte[0]);
+        }
+        UnprovedException.check(whole.post().hasBody(whole.body()), "it lacks the true text of post " + whole.number());
+        return whole;
+    }
+
+    private static List<Hash> joined(List<Hash> lower, List<Hash> upper) {
+        return Stream.concat(lower.stream(), upper.stream()).toList();
+    }
+}
