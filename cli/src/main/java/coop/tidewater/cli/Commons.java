@@ -10,7 +10,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "commons",
         description = "Commons Ledger: shared state that no single co-op controls.",
-        version = "Commons Ledger 0.1.0",
+        versionProvider = Release.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             AuditCommand.class,
             FoundingCommands.class,
             RosterCommands.class,
+RescueCommands.class,
         })
 public final class Commons {
     private Commons() {}

@@ -4,6 +4,7 @@
  *
  * <pre>
  * sheet/    pay runs: each row of a CSV file, done once
+ * founding/ the founders' shared folder, and what they import
  * demo/     the local network of 'commons up'
  * doctor/   what 'commons doctor' checks
  * user/     the user's folder of keys, and the words on the user's screen

@@ -2,6 +2,8 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.lines.SortedGroups;
+import coop.tidewater.protocol.action.Ruling;
+
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
@@ -66,7 +68,11 @@ final class BlockMaker {
             evidence.addAll(event.evidence());
             actions.addAll(event.actions());
         }
-        return Optional.of(extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions));
+        return Optional.of(extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions, false));
+    }
+
+    Applied restart() {
+        return extend(newest.header().timeMillis(), newest.header().eventsHash(), List.of(), List.of(), true);
     }
 
     Applied replay(Block block) {
@@ -94,12 +100,13 @@ final class BlockMaker {
         BlockBody body = BlockBody.of(block);
         List<Action> actions =
                 body.entries().stream().map(BlockBody.Entry::action).toList();
-        extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions);
+        boolean isRestart = body.ruling().filter(Ruling::isRestart).isPresent();
+        extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions, isRestart);
         return uncertified.getLast();
     }
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */
-    private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions) {
+    private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions, boolean isRestart) {
         state.requirePostsFor(actions);
         BlockHeader last = newest.header();
         var rules = new LedgerRules(state, genesis.discipline(), last.height() + 1, timeMillis);
@@ -114,7 +121,7 @@ final class BlockMaker {
                 convicting.add(piece);
             }
         }
-        var body = new BlockBody(convicting, entries, rules.close());
+        var body = new BlockBody(convicting, entries, isRestart ? Optional.of(rules.restart()) : rules.close());
         Roster nextRoster = state.governance().roster();
 
         List<BlockBody.Leaf> leaves = body.leaves();

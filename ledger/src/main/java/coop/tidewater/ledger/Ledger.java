@@ -162,6 +162,11 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         return books().chain().apply(epoch, round, timeMillis, events);
     }
 
+    /** Applies the block that ends an epoch which cannot go on. It is for a rescue, and is then to be certified like any other. */
+    public Applied restart() {
+        return books().chain().restart();
+    }
+
     /**
      * Applies the next block, whose certificate the caller has checked, without checking its actions' signatures; it
      * is then to be certified like any other. A block that is applied but not yet certified is only compared.

@@ -1,5 +1,7 @@
 package coop.tidewater.node;
 
+import coop.tidewater.protocol.roster.Roster;
+
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
@@ -16,8 +18,21 @@ public final class KeySigner implements Signer {
     private final NodeKeys keys;
     private Hash lastSigned = Hash.ZERO;
 
+    private final long firstEpoch;
+    private long epoch;
+
     public KeySigner(NodeKeys keys) {
+        this(keys, 0);
+    }
+
+    /** @param firstEpoch in any before it the node holds no seat, since it has signed a restart */
+    KeySigner(NodeKeys keys, long firstEpoch) {
         this.keys = keys;
+        this.firstEpoch = firstEpoch;
+    }
+
+    void enter(Roster roster) {
+        epoch = roster.epoch();
     }
 
     /** Whether this process has just made the event. One under its key that a peer brings is a former self's. */
@@ -27,7 +42,7 @@ public final class KeySigner implements Signer {
 
     @Override
     public boolean holds(Seat seat) {
-        return keys.holds(seat);
+        return epoch >= firstEpoch && keys.holds(seat);
     }
 
     @Override

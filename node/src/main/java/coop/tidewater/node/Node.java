@@ -94,9 +94,7 @@ public final class Node implements AutoCloseable {
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
         Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
         keep(recovery.disk());
-        // The founding state shares its files with the store, so it may be what was damaged.
-        Optional<Path> founding = config.foundingState().filter(_ -> !data.hasDamagedLedger());
-        Ledger ledger = keep(Ledger.open(genesis, founding, data.ledger(), config.cadence(), config.historyBytes()));
+        Ledger ledger = keep(Recovery.openLedger(config, genesis, data));
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
         keep(threads);
@@ -133,7 +131,8 @@ public final class Node implements AutoCloseable {
         var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
-        var notary = new KeySigner(keys);
+        var notary = new KeySigner(keys, lastSigned.firstEpoch());
+notary.enter(roster);
         var effects = new RealEffects(
                 mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, versions, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));

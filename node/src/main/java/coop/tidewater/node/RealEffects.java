@@ -117,7 +117,8 @@ record RealEffects(
     public void enter(Roster roster) {
         if (versions.admits(roster)) {
             LOG.log(INFO, "entering " + roster + ", under version " + roster.version());
-            mesh.follow(roster);
+            notary.enter(roster);
+mesh.follow(roster);
         }
     }
 

@@ -1,5 +1,11 @@
 package coop.tidewater.node;
 
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.config.NodeConfig;
+import java.util.Optional;
+import java.nio.file.Path;
+
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -15,12 +21,12 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The event log as a starting node finds it. */
-record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskIsOriginal) {
+/** The event log as a starting node finds it, and the way to its ledger. */
+public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskIsOriginal) {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     /** @param isRestored the operator's word that the folder may lack what the node has signed */
-    static Recovery of(DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored) throws IOException {
+    public static Recovery of(DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored) throws IOException {
         if (isRestored) {
             data.declareRestored();
         }
@@ -31,6 +37,12 @@ record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskI
             LOG.log(WARNING, damage.getMessage() + "; it is kept in " + data.setEventsAside() + ". Check the disk");
             return read(data, lastSigned, network);
         }
+    }
+
+    public static Ledger openLedger(NodeConfig config, Genesis genesis, DataFolder data) {
+        // The founding state shares its files with the store, so it may be what was damaged.
+        Optional<Path> founding = config.foundingState().filter(_ -> !data.hasDamagedLedger());
+        return Ledger.open(genesis, founding, data.ledger(), config.cadence(), config.historyBytes());
     }
 
     private static Recovery read(DataFolder data, LastSigned lastSigned, Hash network) throws IOException {

@@ -47,6 +47,11 @@ final class Court {
                 : Optional.of(new Ruling(height, List.copyOf(convicted), suspended));
     }
 
+    Ruling restart() {
+        council.endEpoch(council.epochRoster().version(), council.epochRoster().seats());
+        return Ruling.restart(height);
+    }
+
     /** Those for whom there is no room below the least roster stay seated, and go when another node is admitted. */
     private List<Integer> suspendIfDue() {
         Governance governance = council.governance();

@@ -90,6 +90,11 @@ public final class LedgerRules {
         return court.rule();
     }
 
+    /** Ends the block, and the epoch with it. The next has the same seats. */
+    public Ruling restart() {
+        return court.restart();
+    }
+
     private boolean hasRoomFor(Operation operation, int coop) {
         return switch (operation) {
             case Operation.PayBatch batch -> payRuns.blockHasRoomFor(batch.payments(), coop);

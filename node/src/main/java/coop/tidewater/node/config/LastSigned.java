@@ -41,11 +41,18 @@ public final class LastSigned {
         }
     }
 
+    /** The restart that the key has signed last, and the epoch that it begins. */
+    private record Restart(long firstEpoch, Hash block) {
+        static final Restart NONE = new Restart(0, Hash.ZERO);
+    }
+
     private final Path file;
     private final PublicKey key;
 
     /** Absent if the file is missing, damaged or of another key. That key may then have signed anything. */
     private @Nullable Place place;
+
+    private Restart restart = Restart.NONE;
 
     private LastSigned(Path keyFile, PublicKey key) {
         this.file = keyFile.resolveSibling(keyFile.getFileName() + ".signed");
@@ -63,7 +70,11 @@ public final class LastSigned {
         try {
             var in = new Decoder(bytes);
             var found = new Place(in.varint(), in.varint() - 1);
-            record.place = Arrays.equals(bytes, record.encode(found)) ? found : null;
+            var restart = new Restart(in.varint(), Hash.decode(in));
+            if (Arrays.equals(bytes, record.encode(found, restart))) {
+                record.place = found;
+                record.restart = restart;
+            }
         } catch (MalformedException damaged) {
             // It stays unknown.
         }
@@ -102,9 +113,31 @@ public final class LastSigned {
         }
     }
 
+    /** The key signs neither events nor blocks of any earlier epoch. */
+    public long firstEpoch() {
+        return restart.firstEpoch;
+    }
+
+    /**
+     * To be called before the key signs a restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters.
+     *
+     * @throws SetupException if it has signed in that epoch or a later one, or another restart
+     */
+    public void restartAt(long firstEpoch, Hash block) throws IOException {
+        var next = new Restart(firstEpoch, block);
+        if (place != null && place.epoch >= firstEpoch) {
+            throw new SetupException("this node has already run in epoch " + place.epoch + ", so that restart is out of date");
+        }
+        if (restart.firstEpoch >= firstEpoch && !restart.equals(next)) {
+            throw new SetupException("this node has signed another restart, " + restart.block + ", and signs only once");
+        }
+        restart = next;
+        write(Place.NOTHING);
+    }
+
     private void write(Place next) throws IOException {
         try (var channel = FileChannel.open(file, CREATE, WRITE)) {
-            for (var rest = ByteBuffer.wrap(encode(next)); rest.hasRemaining(); ) {
+            for (var rest = ByteBuffer.wrap(encode(next, restart)); rest.hasRemaining(); ) {
                 channel.write(rest);
             }
             channel.truncate(FILE_BYTES).force(false);
@@ -115,9 +148,10 @@ public final class LastSigned {
         place = next;
     }
 
-    private byte[] encode(Place signed) {
+    private byte[] encode(Place signed, Restart last) {
         var out = new Encoder(FILE_BYTES).varint(signed.epoch).varint(signed.packedSlot + 1);
-        key.encode(out);
+        last.block.encode(out.varint(last.firstEpoch));
+key.encode(out);
         Hash.of(out).encode(out);
         return Arrays.copyOf(out.toBytes(), FILE_BYTES);
     }

@@ -1,0 +1,118 @@
+package coop.tidewater.cli;
+
+import org.junit.jupiter.api.AfterEach;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import coop.tidewater.lab.liar.LyingNode;
+import coop.tidewater.protocol.api.NodeStatus;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+import static coop.tidewater.cli.SevenCoops.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.SevenCoops.Paid;
+import coop.tidewater.lab.liar.Order;
+import coop.tidewater.lab.workload.Fault;
+import java.io.File;
+import javax.tools.ToolProvider;
+
+/** Seven real nodes under load go over to a later build, which this test compiles from the sources with one rule changed. */
+@Tag("long")
+@Timeout(500)
+class UpgradeTest {
+    private static final int LEFT_BEHIND = 5;
+    private static final int LIAR = 6;
+    private static final String AS_OPERATOR = " --as operator --timeout 120";
+
+    private final Path later;
+    private final SevenCoops coops;
+
+    UpgradeTest(@TempDir Path folder) throws IOException {
+        later = Files.createDirectory(folder.resolve("later"));
+        coops = new SevenCoops(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        coops.close();
+    }
+
+    @Test
+    void oneNodeIsLeftBehindAndOneLies() throws Exception {
+        compileLaterBuild();
+        coops.start(0, 1, 2, 3, 4, LEFT_BEHIND);
+        coops.start(LIAR, command -> LyingNode.command(ofLaterBuild(command)));
+        coops.startPaying();
+        coops.awaitReceipts();
+        new Order(new Fault.Withhold(), List.of(LIAR)).giveTo(coops.node(LIAR));
+
+        // The liar's approval cannot force the upgrade, and its refusal cannot block it once the deadline has come.
+        coops.run(LIAR, "roster upgrade 2" + AS_OPERATOR);
+        for (int id = 0; id < LEFT_BEHIND; id++) {
+            assertThat(coops.fails(id, "roster approve 0" + AS_OPERATOR)).contains("Install the new release first");
+            install(id);
+            coops.run(id, "roster approve 0" + AS_OPERATOR);
+            coops.awaitReceipts();
+        }
+        assertThat(coops.run(0, "roster show")).contains("under version 1", "6 of the 7 approvals");
+        coops.run(0, "roster upgrade 2 --grace-days 0" + AS_OPERATOR);
+        for (int id = 1; id < LEFT_BEHIND; id++) {
+            coops.run(id, "roster approve 1" + AS_OPERATOR);
+        }
+
+        coops.awaitStatus(LEFT_BEHIND, status -> status.phase() == NodeStatus.Phase.HALTED && status.reason().contains("Install a release"));
+        coops.awaitReceipts();
+        assertThat(coops.run(0, "roster show")).as("this command is of the old build").contains("under version 2", "Install a release");
+        new Order(new Fault.Fork(2), List.of(LIAR)).giveTo(coops.node(LIAR));
+        while (!coops.run(0, "roster show").contains("has 6 nodes")) {
+            coops.awaitReceipts();
+        }
+        install(LEFT_BEHIND);
+        coops.awaitReceipts();
+
+        List<Paid> paid = coops.stopAndCheck(0, 1, 2, 3, 4, LEFT_BEHIND);
+        assertThat(paid).allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
+                .isEqualTo(each.receipt().block().header().epoch() == 0 || SevenCoops.amountOf(each) < 3));
+        assertThat(paid).anyMatch(each -> !each.receipt().outcome().succeeded());
+    }
+
+    private void install(int id) throws IOException, InterruptedException {
+        coops.kill(id);
+        coops.start(id, this::ofLaterBuild);
+        coops.awaitBack(id);
+    }
+
+    private List<String> ofLaterBuild(List<String> command) {
+        int classPath = command.indexOf("-cp") + 1;
+        command.set(classPath, later + File.pathSeparator + command.get(classPath));
+        return command;
+    }
+
+    /** Under version 2 nobody pays more than 2 credits at once. */
+    private void compileLaterBuild() throws IOException {
+        String version = patch("protocol/src/main/java/coop/tidewater/protocol/Version.java", "return 1;", "return 2;");
+        String rules = patch(
+                "ledger/src/main/java/coop/tidewater/ledger/rules/LedgerRules.java",
+                "Outcome perform(ActingAccount signer, Operation operation) {",
+                """
+                Outcome perform(ActingAccount signer, Operation operation) {
+                if (council.epochRoster().version() >= 2 && operation instanceof Operation.Transfer large && large.amount() > 2) {
+                    return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
+                }
+                """);
+        String[] arguments = {"-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules};
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    }
+
+    private String patch(String source, String before, String after) throws IOException {
+        Path file = Path.of("..", source);
+        String text = Files.readString(file);
+        assertThat(text).containsOnlyOnce(before);
+        return Files.writeString(later.resolve(file.getFileName()), text.replace(before, after)).toString();
+    }
+}

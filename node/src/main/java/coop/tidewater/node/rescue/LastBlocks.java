@@ -1,0 +1,81 @@
+package coop.tidewater.node.rescue;
+
+import coop.tidewater.hashgraph.Admission;
+import java.util.ArrayList;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.ledger.CheckedEvent;
+import java.util.Comparator;
+import coop.tidewater.protocol.event.DrawTicket;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.ledger.Ledger;
+import java.util.List;
+import coop.tidewater.hashgraph.store.Memo;
+import java.util.Optional;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.hashgraph.TicketVerifier;
+
+/** Carries a ledger through all that the {@link Remains} certify or decide, and then through a restart. */
+record LastBlocks(Ledger ledger, Remains remains) {
+    /** A block that lacks only its certificate, and the roster that must give it. */
+    record Uncertified(BlockHeader header, Roster roster) {}
+
+    /** The last of them is the restart. Empty if the ledger has no state, or one too old to reach them. */
+    List<Uncertified> derive() {
+        if (!ledger.hasState() || !reachesTop()) {
+            return List.of();
+        }
+        var blocks = new ArrayList<Uncertified>();
+        Roster roster = ledger.roster();
+        for (OrderedRound round : decide(roster)) {
+            List<CheckedEvent> events = round.events().stream().map(event -> CheckedEvent.of(event, network(), roster)).toList();
+            // If one of these ends the epoch, the ledger passes over the rest.
+            ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+                    .ifPresent(applied -> blocks.add(new Uncertified(applied.header(), roster)));
+        }
+        Roster last = ledger.roster();
+        blocks.add(new Uncertified(ledger.restart().header(), last));
+        return blocks;
+    }
+
+    private boolean reachesTop() {
+        while (ledger.applied().height() < remains.top().height()) {
+            Optional<Block> next = remains.block(ledger.applied().height() + 1);
+            if (next.isEmpty()) {
+                return false;
+            }
+            ledger.replay(next.get());
+            ledger.certify(next.get().certified());
+        }
+        return ledger.applied().equals(remains.top());
+    }
+
+    /** One graph takes all the logs. A decided round raises its floor as a certificate would, which may let more events in. */
+    private List<OrderedRound> decide(Roster roster) {
+        TicketVerifier tickets = (creator, round, ticket) ->
+                Bls.verifies(List.of(roster.seat(creator).blockKey()), DrawTicket.message(network(), roster, round), ticket.signature());
+        var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()), Memo.NONE, tickets);
+        var decided = new ArrayList<OrderedRound>();
+        var waiting = new ArrayList<>(remains.events());
+        waiting.sort(Comparator.comparingLong(Event::round));
+        long settledRound = remains.top().nextRound() - 1;
+        for (boolean hasMoved = true; hasMoved; ) {
+            graph.certifiedThrough(settledRound);
+            hasMoved = waiting.removeIf(event -> graph.add(event) == Admission.ADDED);
+            for (OrderedRound round : graph.takeOrdered()) {
+                decided.add(round);
+                settledRound = round.round();
+            }
+        }
+        return decided;
+    }
+
+    private Hash network() {
+        return ledger.genesis().hash();
+    }
+}

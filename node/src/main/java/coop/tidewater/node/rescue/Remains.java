@@ -1,0 +1,126 @@
+package coop.tidewater.node.rescue;
+
+import coop.tidewater.protocol.proof.Anchor;
+import java.util.ArrayList;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import java.util.Collection;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.EventLimits;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.LinkedHashMap;
+import java.util.List;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Map;
+import coop.tidewater.replica.wire.Message;
+import java.util.NavigableMap;
+import java.util.Optional;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.TreeMap;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+/** What is left on one disk or on many: rosters, the newest certified blocks, and events. It takes in only what verifies. */
+final class Remains {
+    private final Genesis genesis;
+    private final List<EpochChange> changes = new ArrayList<>();
+    private final NavigableMap<Long, Block> blocks = new TreeMap<>();
+    private final Map<Hash, Event> events = new LinkedHashMap<>();
+    private Anchor top;
+
+    Remains(Genesis genesis) {
+        this.genesis = genesis;
+        this.top = Anchor.of(genesis);
+    }
+
+    /** Events go in the form that peers send, whose decoding checks the order of their parents. */
+    static byte[] encode(List<EpochChange> changes, Anchor top, Collection<Block> blocks, Collection<Event> events) {
+        var out = new Encoder().list(changes, EpochChange::encode);
+        top.encode(out);
+        return out.list(List.copyOf(blocks), Block::encode)
+                .list(events.stream().map(CompactEvent::whole).toList(), CompactEvent::encode)
+                .toBytes();
+    }
+
+    byte[] bytes() {
+        return encode(changes, top, blocks.values(), events.values());
+    }
+
+    /** @throws MalformedException at the first thing that does not verify */
+    void add(byte[] bytes) {
+        var in = new Decoder(bytes);
+        in.list(Integer.MAX_VALUE, EpochChange::decode).forEach(this::add);
+        Anchor newest = Anchor.decode(in);
+        require(holds(newest), "its newest block is not certified");
+        top = newest.header().height() > top.header().height() ? newest : top;
+        in.list(Integer.MAX_VALUE, Block::decode).forEach(this::add);
+        in.list(Integer.MAX_VALUE, from -> Message.decode(from, genesis.hash())).forEach(this::add);
+    }
+
+    private void add(EpochChange change) {
+        if (change.next().epoch() > changes.size()) {
+            require(change.follows(genesis.hash(), newestRoster()), "a roster does not follow from the one before");
+            changes.add(change);
+            // Or an epoch that has ended could pass for the newest.
+            top = change.lastBlock().header().height() > top.header().height() ? Anchor.of(change.lastBlock()) : top;
+        }
+    }
+
+    private void add(Block block) {
+        if (!blocks.containsKey(block.header().height())) {
+            require(holds(Anchor.of(block.certified())) && block.hasItsBody(), "a block is not as certified");
+            blocks.put(block.header().height(), block);
+        }
+    }
+
+    /** Only the newest epoch has anything left to decide. */
+    private void add(Message message) {
+        Event event = message instanceof CompactEvent compact ? compact.wholeEvent() : null;
+        if (event == null) {
+            throw new MalformedException("it holds something else than events");
+        }
+        if (event.epoch() == changes.size() && !events.containsKey(event.hash())) {
+            Roster roster = newestRoster();
+            require(
+                    EventLimits.allow(CompactEvent.whole(event), roster.size())
+                            && roster.seat(event.creator()).nodeKey().verifies(event.hash().bytes(), event.signature()),
+                    "an event is not valid");
+            events.put(event.hash(), event);
+        }
+    }
+
+    /** A roster that has handed over has no more say. */
+    boolean holds(Anchor block) {
+        long epoch = block.header().epoch();
+        boolean isInItsEpoch = epoch == changes.size()
+                || (epoch < changes.size() && block.header().height() <= changes.get((int) epoch).lastBlock().header().height());
+        return isInItsEpoch && block.holds(genesis, roster((int) epoch));
+    }
+
+    private Roster roster(int epoch) {
+        return epoch == 0 ? genesis.roster() : changes.get(epoch - 1).next();
+    }
+
+    Roster newestRoster() {
+        return roster(changes.size());
+    }
+
+    /** The highest certified block. */
+    BlockHeader top() {
+        return top.header();
+    }
+
+    Optional<Block> block(long height) {
+        return Optional.ofNullable(blocks.get(height));
+    }
+
+    /** Those of the newest roster. */
+    List<Event> events() {
+        return events.values().stream().filter(event -> event.epoch() == changes.size()).toList();
+    }
+}
