@@ -101,6 +101,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 ## Operating a network
 
 - [460](460-the-last-slot-beside-the-key.md) The last signed slot, beside the key
+- [461](461-a-version-in-the-roster.md) A version in the roster, raised by a proposal
+- [462](462-a-rescue-is-a-change-of-epoch.md) A rescue is an ordinary change of epoch
 
 ## The API, the clients and the page
 

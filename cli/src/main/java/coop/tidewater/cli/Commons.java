@@ -35,7 +35,7 @@ import picocli.CommandLine.ScopeType;
             AuditCommand.class,
             FoundingCommands.class,
             RosterCommands.class,
-RescueCommands.class,
+            RescueCommands.class,
         })
 public final class Commons {
     private Commons() {}

@@ -1,20 +1,19 @@
 package coop.tidewater.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import coop.tidewater.lab.disk.Folders;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-
 import static coop.tidewater.cli.SevenCoops.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Seven real nodes under load lose three disks at once, and are rescued as docs/OPERATING.md says. */
 @Tag("long")
@@ -49,7 +48,7 @@ class RescueTest {
         coops.kill(LOST);
         loseDisks(LOST);
         coops.start(LOST);
-        coops.awaitStatus(4, status -> status.reason().contains("disk is empty") || status.reason().contains("data folder"));
+        coops.awaitStatus(4, status -> !status.isServing() && status.reason().contains("the others to move"));
         assertThat(coops.fails(0, step("offer", 0))).contains("another node is running");
         coops.kill(ALL);
 
@@ -72,7 +71,9 @@ class RescueTest {
         assertThat(coops.run(0, "roster show")).contains("Epoch 1 has 7 nodes").doesNotContain("proved to lie");
         coops.kill(0);
         assertThat(coops.fails(0, step("sign", 0))).contains("nothing was signed");
-        assertThat(Commons.commandLine().execute("audit", coops.node(0).configFile().toString())).isZero();
+        assertThat(Commons.commandLine()
+                        .execute("audit", coops.node(0).configFile().toString()))
+                .isZero();
     }
 
     /** The survivors get the ledger of one that stopped early. So members hold receipts whose certificates no node has any more. */
@@ -85,7 +86,11 @@ class RescueTest {
         for (int id : List.of(1, 2, 3)) {
             Folders.delete(coops.node(id).data().resolve("ledger"));
             String from = coops.node(0).data().resolve("ledger").toString();
-            assertThat(new ProcessBuilder("cp", "-R", from, coops.node(id).data().toString()).start().waitFor()).isZero();
+            assertThat(new ProcessBuilder(
+                                    "cp", "-R", from, coops.node(id).data().toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
         }
 
         each("offer", ALL);

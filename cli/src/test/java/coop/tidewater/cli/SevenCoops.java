@@ -1,41 +1,40 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.action.Action;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import coop.tidewater.client.Endpoint;
-import java.nio.file.Files;
-import java.util.stream.Gatherers;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import coop.tidewater.client.LedgerClient;
-import java.util.List;
-import java.util.Map;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.client.NodeClient;
-import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.config.NodeFolder;
-import coop.tidewater.protocol.api.NodeStatus;
-import coop.tidewater.protocol.action.Operation;
-import java.nio.file.Path;
-import coop.tidewater.client.Patience;
-import coop.tidewater.cli.demo.Ports;
-import java.util.function.Predicate;
-import java.util.Queue;
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.cli.user.Wallet;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 
 /** Seven node processes, founded by the operators' commands, and a member who pays another without pause. */
 final class SevenCoops implements AutoCloseable {
@@ -62,11 +61,19 @@ final class SevenCoops implements AutoCloseable {
         this.folder = folder;
         terminal = new Terminal(folder);
         for (int id : ALL) {
-            run(id, "coop init --share @shared --id " + id + " --address " + ports.peers().get(id));
+            run(
+                    id,
+                    "coop init --share @shared --id " + id + " --address "
+                            + ports.peers().get(id));
         }
         Files.writeString(folder.resolve("shared/network.conf"), "name = Seven\ntime = 2026-01-01T00:00:00Z\n");
-        Files.writeString(folder.resolve("shared/members.csv"), "member,coop,code,credits,steward\npayer,0,%s,%d,no\npayee,1,%s,0,no\n"
-                .formatted(NewKey.forEnrolment(payer).code(), FUNDS, NewKey.forEnrolment(SigningKey.generate()).code()));
+        Files.writeString(
+                folder.resolve("shared/members.csv"),
+                "member,coop,code,credits,steward\npayer,0,%s,%d,no\npayee,1,%s,0,no\n"
+                        .formatted(
+                                NewKey.forEnrolment(payer).code(),
+                                FUNDS,
+                                NewKey.forEnrolment(SigningKey.generate()).code()));
         for (int id : ALL) {
             run(id, "coop found @shared --api " + ports.api().get(id));
         }
@@ -96,15 +103,22 @@ final class SevenCoops implements AutoCloseable {
     void start(int id, UnaryOperator<List<String>> change) throws IOException {
         var command = new ArrayList<>(node(id).command(384, 2));
         command.add(1, "-XX:TieredStopAtLevel=1");
-        processes.put(id, new ProcessBuilder(change.apply(command))
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(node(id).outputFile().toFile()))
-                .start());
+        processes.put(
+                id,
+                new ProcessBuilder(change.apply(command))
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                                node(id).outputFile().toFile()))
+                        .start());
     }
 
     /** With SIGKILL, all at once. */
     void kill(int... ids) {
-        Arrays.stream(ids).mapToObj(processes::remove).map(Process::destroyForcibly).toList().forEach(process -> process.onExit().join());
+        Arrays.stream(ids)
+                .mapToObj(processes::remove)
+                .map(Process::destroyForcibly)
+                .toList()
+                .forEach(process -> process.onExit().join());
     }
 
     /** Until it makes events again. */
@@ -113,7 +127,12 @@ final class SevenCoops implements AutoCloseable {
     }
 
     void awaitStatus(int id, Predicate<NodeStatus> wanted) throws InterruptedException {
-        while (!client.nodes().get(id).status().thenApply(status -> wanted.test(status.node())).exceptionally(_ -> false).join()) {
+        while (!client.nodes()
+                .get(id)
+                .status()
+                .thenApply(status -> wanted.test(status.node()))
+                .exceptionally(_ -> false)
+                .join()) {
             Thread.sleep(100);
         }
     }
@@ -152,26 +171,49 @@ final class SevenCoops implements AutoCloseable {
         paying.join();
         List<Paid> paid = payments.stream().map(CompletableFuture::join).toList();
         assertThat(paid.stream().map(each -> each.receipt.position())).doesNotHaveDuplicates();
-        long sum = paid.stream().filter(each -> each.receipt.outcome().succeeded()).mapToLong(SevenCoops::amountOf).sum();
+        long sum = paid.stream()
+                .filter(each -> each.receipt.outcome().succeeded())
+                .mapToLong(SevenCoops::amountOf)
+                .sum();
         long position = client.position();
         var stateHashes = new HashSet<Hash>();
         for (int id : ids) {
             NodeClient node = client.nodes().get(id);
-            while (node.status().thenApply(status -> !status.node().isServing() || status.position() < position).exceptionally(_ -> true).join()) {
+            while (node.status()
+                    .thenApply(status -> !status.node().isServing() || status.position() < position)
+                    .exceptionally(_ -> true)
+                    .join()) {
                 Thread.sleep(100);
             }
-            assertThat(node.read(new Query.OfAccount(PAYEE), position).join().value().orElseThrow().balance()).isEqualTo(sum);
-            assertThat(node.read(new Query.OfAccount(0), position).join().value().orElseThrow().balance()).isEqualTo(FUNDS - sum);
+            assertThat(node.read(new Query.OfAccount(PAYEE), position)
+                            .join()
+                            .value()
+                            .orElseThrow()
+                            .balance())
+                    .isEqualTo(sum);
+            assertThat(node.read(new Query.OfAccount(0), position)
+                            .join()
+                            .value()
+                            .orElseThrow()
+                            .balance())
+                    .isEqualTo(FUNDS - sum);
             stateHashes.add(node.stateHashAt(position).join());
         }
         assertThat(stateHashes).hasSize(1);
-        for (List<Paid> some : paid.stream().gather(Gatherers.windowFixed(WINDOW)).toList()) {
-            assertThat(some.stream().map(each -> client.nodes().get(ids[0]).receipt(each.action.id())).toList().stream().map(again -> again.join().inclusion()))
-                    .isEqualTo(some.stream().map(each -> each.receipt.inclusion()).toList());
+        for (List<Paid> some :
+                paid.stream().gather(Gatherers.windowFixed(WINDOW)).toList()) {
+            assertThat(some.stream().map(each -> client.nodes().get(ids[0]).receipt(each.action.id())).toList().stream()
+                            .map(again -> again.join().inclusion()))
+                    .isEqualTo(
+                            some.stream().map(each -> each.receipt.inclusion()).toList());
         }
         for (Paid each : List.of(paid.getFirst(), paid.getLast())) {
-            Files.write(folder.resolve("paid.receipt"), client.fileOf(each.action, each.receipt).bytes());
-            assertThat(terminal.run("stranger", "verify @paid.receipt --network " + network).output()).contains("Position " + each.receipt.position());
+            Files.write(
+                    folder.resolve("paid.receipt"),
+                    client.fileOf(each.action, each.receipt).bytes());
+            assertThat(terminal.run("stranger", "verify @paid.receipt --network " + network)
+                            .output())
+                    .contains("Position " + each.receipt.position());
         }
         return paid;
     }

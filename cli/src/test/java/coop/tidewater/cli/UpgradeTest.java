@@ -1,25 +1,23 @@
 package coop.tidewater.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import coop.tidewater.lab.liar.LyingNode;
-import coop.tidewater.protocol.api.NodeStatus;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-
-import static coop.tidewater.cli.SevenCoops.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.SevenCoops.Paid;
+import coop.tidewater.lab.liar.LyingNode;
 import coop.tidewater.lab.liar.Order;
 import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.protocol.api.NodeStatus;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Seven real nodes under load go over to a later build, which this test compiles from the sources with one rule changed. */
 @Tag("long")
@@ -49,10 +47,11 @@ class UpgradeTest {
         coops.start(LIAR, command -> LyingNode.command(ofLaterBuild(command)));
         coops.startPaying();
         coops.awaitReceipts();
-        new Order(new Fault.Withhold(), List.of(LIAR)).giveTo(coops.node(LIAR));
 
         // The liar's approval cannot force the upgrade, and its refusal cannot block it once the deadline has come.
+        coops.awaitBack(LIAR);
         coops.run(LIAR, "roster upgrade 2" + AS_OPERATOR);
+        new Order(new Fault.Withhold(), List.of(LIAR)).giveTo(coops.node(LIAR));
         for (int id = 0; id < LEFT_BEHIND; id++) {
             assertThat(coops.fails(id, "roster approve 0" + AS_OPERATOR)).contains("Install the new release first");
             install(id);
@@ -65,9 +64,14 @@ class UpgradeTest {
             coops.run(id, "roster approve 1" + AS_OPERATOR);
         }
 
-        coops.awaitStatus(LEFT_BEHIND, status -> status.phase() == NodeStatus.Phase.HALTED && status.reason().contains("Install a release"));
+        coops.awaitStatus(
+                LEFT_BEHIND,
+                status -> status.phase() == NodeStatus.Phase.HALTED
+                        && status.reason().contains("Install a release"));
         coops.awaitReceipts();
-        assertThat(coops.run(0, "roster show")).as("this command is of the old build").contains("under version 2", "Install a release");
+        assertThat(coops.run(0, "roster show"))
+                .as("this command is of the old build")
+                .contains("under version 2", "Install a release");
         new Order(new Fault.Fork(2), List.of(LIAR)).giveTo(coops.node(LIAR));
         while (!coops.run(0, "roster show").contains("has 6 nodes")) {
             coops.awaitReceipts();
@@ -76,8 +80,9 @@ class UpgradeTest {
         coops.awaitReceipts();
 
         List<Paid> paid = coops.stopAndCheck(0, 1, 2, 3, 4, LEFT_BEHIND);
-        assertThat(paid).allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
-                .isEqualTo(each.receipt().block().header().epoch() == 0 || SevenCoops.amountOf(each) < 3));
+        assertThat(paid)
+                .allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
+                        .isEqualTo(each.receipt().block().header().epoch() == 0 || SevenCoops.amountOf(each) < 3));
         assertThat(paid).anyMatch(each -> !each.receipt().outcome().succeeded());
     }
 
@@ -105,14 +110,18 @@ class UpgradeTest {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
                 """);
-        String[] arguments = {"-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules};
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+        String[] arguments = {
+            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules
+        };
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))
+                .isZero();
     }
 
     private String patch(String source, String before, String after) throws IOException {
         Path file = Path.of("..", source);
         String text = Files.readString(file);
         assertThat(text).containsOnlyOnce(before);
-        return Files.writeString(later.resolve(file.getFileName()), text.replace(before, after)).toString();
+        return Files.writeString(later.resolve(file.getFileName()), text.replace(before, after))
+                .toString();
     }
 }

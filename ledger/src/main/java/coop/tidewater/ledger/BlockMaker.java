@@ -2,12 +2,11 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.lines.SortedGroups;
-import coop.tidewater.protocol.action.Ruling;
-
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -68,7 +67,8 @@ final class BlockMaker {
             evidence.addAll(event.evidence());
             actions.addAll(event.actions());
         }
-        return Optional.of(extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions, false));
+        return Optional.of(
+                extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions, false));
     }
 
     Applied restart() {
@@ -106,7 +106,8 @@ final class BlockMaker {
     }
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */
-    private Applied extend(long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions, boolean isRestart) {
+    private Applied extend(
+            long timeMillis, Hash eventsHash, List<Evidence> evidence, List<Action> actions, boolean isRestart) {
         state.requirePostsFor(actions);
         BlockHeader last = newest.header();
         var rules = new LedgerRules(state, genesis.discipline(), last.height() + 1, timeMillis);

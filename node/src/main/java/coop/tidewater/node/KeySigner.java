@@ -1,13 +1,12 @@
 package coop.tidewater.node;
 
-import coop.tidewater.protocol.roster.Roster;
-
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Signer;
 import java.util.List;

@@ -31,7 +31,6 @@ import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.Start;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Deque;
 import java.util.Optional;
@@ -132,7 +131,7 @@ public final class Node implements AutoCloseable {
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
         var notary = new KeySigner(keys, lastSigned.firstEpoch());
-notary.enter(roster);
+        notary.enter(roster);
         var effects = new RealEffects(
                 mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, versions, threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
@@ -185,6 +184,11 @@ notary.enter(roster);
                     INFO,
                     "the keys in " + config.keyFile() + " are not those of seat " + config.id() + " in epoch "
                             + start.roster().epoch() + "; unless they have been admitted since, no peer will answer");
+        }
+        if (!start.diskIsOriginal()) {
+            LOG.log(
+                    INFO,
+                    "this node must let the others move ahead before it signs: its data folder is older than its last signature, or may be");
         }
         if (!SigningKey.isAccelerated()) {
             LOG.log(WARNING, "Corretto's native library did not load, so signatures will cost twice as much");

@@ -118,7 +118,7 @@ record RealEffects(
         if (versions.admits(roster)) {
             LOG.log(INFO, "entering " + roster + ", under version " + roster.version());
             notary.enter(roster);
-mesh.follow(roster);
+            mesh.follow(roster);
         }
     }
 

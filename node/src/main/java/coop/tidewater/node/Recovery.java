@@ -1,32 +1,31 @@
 package coop.tidewater.node;
 
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.config.NodeConfig;
-import java.util.Optional;
-import java.nio.file.Path;
-
-import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.LastSigned;
+import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.log.CorruptLogException;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The event log as a starting node finds it, and the way to its ledger. */
 public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolean diskIsOriginal) {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     /** @param isRestored the operator's word that the folder may lack what the node has signed */
-    public static Recovery of(DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored) throws IOException {
+    public static Recovery of(DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored)
+            throws IOException {
         if (isRestored) {
             data.declareRestored();
         }
@@ -50,12 +49,7 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
         var events = new ArrayList<Event>();
         EventLog log = EventLog.open(disk, network, EventLog.SEGMENT_BYTES, new SecureRandom(), events::add);
         lastSigned.catchUpWith(log.ownNewest());
-        boolean isCurrent = lastSigned.isCoveredBy(log.ownNewest());
-        if (!isCurrent) {
-            LOG.log(
-                    INFO,
-                    "this node must let the others move ahead before it signs: its data folder is older than its last signature, or may be");
-        }
-        return new Recovery(disk, log, events, isCurrent && data.isOriginal(log.ownNewest() != null));
+        return new Recovery(
+                disk, log, events, lastSigned.isCoveredBy(log.ownNewest()) && data.isOriginal(log.ownNewest() != null));
     }
 }

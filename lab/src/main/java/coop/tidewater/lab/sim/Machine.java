@@ -9,6 +9,7 @@ import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.ScheduledTask;
 import coop.tidewater.node.log.EventLog;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
@@ -54,6 +55,7 @@ final class Machine implements Clock {
     private NodeLedger ledger;
     private @Nullable Backup backup;
     private @Nullable OldDiskEvidence oldDiskEvidence;
+    private int newestVersion = Version.newest();
     private int life;
     private boolean hasPower = true;
     private boolean diskIsOriginal = true;
@@ -139,6 +141,20 @@ final class Machine implements Clock {
         stop(false);
         rekey(newSeat);
         start();
+    }
+
+    int newestVersion() {
+        return newestVersion;
+    }
+
+    boolean hasReached(int version) {
+        return process != null && process.roster().version() >= version;
+    }
+
+    /** Restarts it under a release that speaks that version. */
+    void install(int version) {
+        newestVersion = version;
+        restartAs(seat);
     }
 
     /** Only while it is down. */

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.protocol.Genesis;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Who is in a run's roster, and when.
@@ -14,10 +15,21 @@ record Membership(int founders, Genesis.Discipline discipline, List<Motion> moti
         /** Under new keys. */
         ADMIT,
         REMOVE,
-        NEW_KEYS
+        NEW_KEYS,
+        /** It starts again at another address, and its operator then says so. */
+        MOVE,
+        /** All nodes take a later release in turn, and this one only once it has met the new version. */
+        UPGRADE
     }
 
     record Motion(long micros, Kind kind, int node) {}
+
+    Membership with(List<Motion> more) {
+        return new Membership(
+                founders,
+                discipline,
+                Stream.concat(motions.stream(), more.stream()).toList());
+    }
 
     static Membership of(int nodes, Genesis.Discipline discipline) {
         return new Membership(nodes, discipline, List.of());

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.roster.Roster;
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The co-ops' operators. They propose, approve and enact the plan's motions, as ordinary clients of the network. */
 final class Operators {
+    private static final String NEW_ADDRESS = "elsewhere:9700";
+    private static final Change.Upgrade UPGRADE = new Change.Upgrade(Version.newest() + 1, 0);
+
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
     private final Map<Long, Long> actionsSigned = new HashMap<>();
     private @Nullable Candidate candidate;
+    private boolean isMoving;
     private int keysMade;
     private int actionsOpen;
     private long position;
@@ -48,7 +53,46 @@ final class Operators {
                 .map(Machine::ledger)
                 .filter(ledger -> ledger.hasState() && ledger.certified().position() >= position)
                 .max(Comparator.comparingLong(ledger -> ledger.certified().height()))
-                .ifPresent(ledger -> further(motion, ledger));
+                .ifPresent(ledger -> {
+                    switch (motion.kind()) {
+                        case MOVE -> move(world.machines().get(motion.node()), ledger.governance());
+                        case UPGRADE -> upgrade(world.machines().get(motion.node()), ledger);
+                        default -> further(motion, ledger);
+                    }
+                });
+    }
+
+    private void move(Machine machine, Governance governance) {
+        if (!isMoving) {
+            isMoving = true;
+            machine.port().refuseCalls();
+            machine.restartAs(machine.seat());
+        }
+        int creator = governance.roster().creatorOf(machine.id());
+        if (creator >= 0
+                && !governance.addressOf(governance.roster().seat(creator)).equals(NEW_ADDRESS)) {
+            sign(governance.roster().seat(creator), new Operation.Move(NEW_ADDRESS), governance);
+            return;
+        }
+        machine.port().takeCallsAgain();
+        isMoving = false;
+        motions.remove();
+    }
+
+    /** The later version has the same rules. What is tried is the change of epoch, the restarts, and a node that is restarted just after it. */
+    private void upgrade(Machine leftBehind, NodeLedger ledger) {
+        Optional<Machine> next = world.honestMachines().stream()
+                .filter(machine -> machine.id() != leftBehind.id() && machine.newestVersion() < UPGRADE.version())
+                .findFirst();
+        if (next.isPresent()) {
+            next.get().install(UPGRADE.version());
+        } else if (ledger.governance().roster().version() < UPGRADE.version()) {
+            vote(UPGRADE, ledger.governance(), ledger.certified().timeMillis());
+        } else if (leftBehind.hasReached(UPGRADE.version())
+                || ledger.governance().roster().creatorOf(leftBehind.id()) < 0) {
+            leftBehind.install(UPGRADE.version());
+            motions.remove();
+        }
     }
 
     private void further(Membership.Motion motion, NodeLedger ledger) {
@@ -65,13 +109,13 @@ final class Operators {
         boolean isOver = switch (motion.kind()) {
             case ADMIT -> isSeated;
             case REMOVE -> !isSeated || roster.size() <= Governance.MIN_SEATS;
-            case NEW_KEYS -> hasNewKeys;
+            default -> hasNewKeys;
         };
         Change change = switch (motion.kind()) {
             case ADMIT -> new Change.Admit(candidate);
             case REMOVE -> new Change.Remove(motion.node());
             // A node that forked on an undeclared old disk has lost its seat meanwhile.
-            case NEW_KEYS -> isSeated ? new Change.Replace(candidate) : new Change.Admit(candidate);
+            default -> isSeated ? new Change.Replace(candidate) : new Change.Admit(candidate);
         };
         if (isOver) {
             motions.remove();

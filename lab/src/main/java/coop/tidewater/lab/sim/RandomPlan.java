@@ -102,6 +102,10 @@ final class RandomPlan {
         faultWindows.addAll(hardships.withUnreformedLiars(told));
         faultWindows.addAll(hardships.queueLimits());
         faultWindows.addAll(hardships.hostileMembers());
+        var upkeep = new RandomUpkeep(new Dice(new SplittableRandom(seed * 31 + 20).split()), nodes, endMicros);
+        if (edition == Edition.NEWEST) {
+            faultWindows.addAll(upkeep.routers());
+        }
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
         return new Plan(
                 seed,
@@ -115,7 +119,8 @@ final class RandomPlan {
                 faultWindows,
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
-                lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1));
+                lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1)
+                        .with(edition == Edition.NEWEST ? upkeep.motions(liars) : List.of()));
     }
 
     private static <T> IntFunction<T> forAnySize(T setting) {

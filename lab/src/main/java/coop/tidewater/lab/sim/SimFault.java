@@ -155,6 +155,24 @@ interface SimFault {
         public void end(World world) {}
     }
 
+    /** Two such nodes have no link with each other. */
+    record DialOutOnly(List<Integer> owners) implements SimFault {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines(owners).forEach(machine -> machine.port().refuseCalls());
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(owners).forEach(machine -> machine.port().takeCallsAgain());
+        }
+    }
+
     record Pause(List<Integer> nodes) implements SimFault {
         @Override
         public void begin(World world) {

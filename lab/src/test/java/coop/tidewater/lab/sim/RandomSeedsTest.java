@@ -50,6 +50,9 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("LostDisk") && plan.contains("Lie["))
                 .anyMatch(plan -> plan.contains("ForGood[fault=Lie["))
                 .anyMatch(plan -> plan.contains("depth=8,"))
+                .anyMatch(plan -> plan.contains("DialOutOnly"))
+                .anyMatch(plan -> plan.contains("MOVE"))
+                .anyMatch(plan -> plan.contains("UPGRADE"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(

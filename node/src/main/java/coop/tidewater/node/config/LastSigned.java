@@ -126,10 +126,12 @@ public final class LastSigned {
     public void restartAt(long firstEpoch, Hash block) throws IOException {
         var next = new Restart(firstEpoch, block);
         if (place != null && place.epoch >= firstEpoch) {
-            throw new SetupException("this node has already run in epoch " + place.epoch + ", so that restart is out of date");
+            throw new SetupException(
+                    "this node has already run in epoch " + place.epoch + ", so that restart is out of date");
         }
         if (restart.firstEpoch >= firstEpoch && !restart.equals(next)) {
-            throw new SetupException("this node has signed another restart, " + restart.block + ", and signs only once");
+            throw new SetupException(
+                    "this node has signed another restart, " + restart.block + ", and signs only once");
         }
         restart = next;
         write(Place.NOTHING);
@@ -151,7 +153,7 @@ public final class LastSigned {
     private byte[] encode(Place signed, Restart last) {
         var out = new Encoder(FILE_BYTES).varint(signed.epoch).varint(signed.packedSlot + 1);
         last.block.encode(out.varint(last.firstEpoch));
-key.encode(out);
+        key.encode(out);
         Hash.of(out).encode(out);
         return Arrays.copyOf(out.toBytes(), FILE_BYTES);
     }

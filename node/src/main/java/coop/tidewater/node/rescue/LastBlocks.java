@@ -1,24 +1,24 @@
 package coop.tidewater.node.rescue;
 
 import coop.tidewater.hashgraph.Admission;
-import java.util.ArrayList;
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.hashgraph.TicketVerifier;
+import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Bls;
-import coop.tidewater.ledger.CheckedEvent;
-import java.util.Comparator;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.hashgraph.Hashgraph;
-import coop.tidewater.ledger.Ledger;
-import java.util.List;
-import coop.tidewater.hashgraph.store.Memo;
-import java.util.Optional;
-import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.hashgraph.Rules;
-import coop.tidewater.hashgraph.TicketVerifier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /** Carries a ledger through all that the {@link Remains} certify or decide, and then through a restart. */
 record LastBlocks(Ledger ledger, Remains remains) {
@@ -33,7 +33,9 @@ record LastBlocks(Ledger ledger, Remains remains) {
         var blocks = new ArrayList<Uncertified>();
         Roster roster = ledger.roster();
         for (OrderedRound round : decide(roster)) {
-            List<CheckedEvent> events = round.events().stream().map(event -> CheckedEvent.of(event, network(), roster)).toList();
+            List<CheckedEvent> events = round.events().stream()
+                    .map(event -> CheckedEvent.of(event, network(), roster))
+                    .toList();
             // If one of these ends the epoch, the ledger passes over the rest.
             ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
                     .ifPresent(applied -> blocks.add(new Uncertified(applied.header(), roster)));
@@ -57,8 +59,10 @@ record LastBlocks(Ledger ledger, Remains remains) {
 
     /** One graph takes all the logs. A decided round raises its floor as a certificate would, which may let more events in. */
     private List<OrderedRound> decide(Roster roster) {
-        TicketVerifier tickets = (creator, round, ticket) ->
-                Bls.verifies(List.of(roster.seat(creator).blockKey()), DrawTicket.message(network(), roster, round), ticket.signature());
+        TicketVerifier tickets = (creator, round, ticket) -> Bls.verifies(
+                List.of(roster.seat(creator).blockKey()),
+                DrawTicket.message(network(), roster, round),
+                ticket.signature());
         var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()), Memo.NONE, tickets);
         var decided = new ArrayList<OrderedRound>();
         var waiting = new ArrayList<>(remains.events());

@@ -1,29 +1,29 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.proof.Anchor;
-import java.util.ArrayList;
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
-import java.util.Collection;
-import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Map;
-import coop.tidewater.replica.wire.Message;
 import java.util.NavigableMap;
 import java.util.Optional;
-import coop.tidewater.protocol.roster.Roster;
 import java.util.TreeMap;
-
-import static coop.tidewater.protocol.wire.MalformedException.require;
 
 /** What is left on one disk or on many: rosters, the newest certified blocks, and events. It takes in only what verifies. */
 final class Remains {
@@ -88,7 +88,9 @@ final class Remains {
             Roster roster = newestRoster();
             require(
                     EventLimits.allow(CompactEvent.whole(event), roster.size())
-                            && roster.seat(event.creator()).nodeKey().verifies(event.hash().bytes(), event.signature()),
+                            && roster.seat(event.creator())
+                                    .nodeKey()
+                                    .verifies(event.hash().bytes(), event.signature()),
                     "an event is not valid");
             events.put(event.hash(), event);
         }
@@ -98,7 +100,9 @@ final class Remains {
     boolean holds(Anchor block) {
         long epoch = block.header().epoch();
         boolean isInItsEpoch = epoch == changes.size()
-                || (epoch < changes.size() && block.header().height() <= changes.get((int) epoch).lastBlock().header().height());
+                || (epoch < changes.size()
+                        && block.header().height()
+                                <= changes.get((int) epoch).lastBlock().header().height());
         return isInItsEpoch && block.holds(genesis, roster((int) epoch));
     }
 
@@ -121,6 +125,8 @@ final class Remains {
 
     /** Those of the newest roster. */
     List<Event> events() {
-        return events.values().stream().filter(event -> event.epoch() == changes.size()).toList();
+        return events.values().stream()
+                .filter(event -> event.epoch() == changes.size())
+                .toList();
     }
 }

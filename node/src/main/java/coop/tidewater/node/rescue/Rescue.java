@@ -1,34 +1,33 @@
 package coop.tidewater.node.rescue;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Bls;
-import coop.tidewater.protocol.crypto.BlsSignature;
-import coop.tidewater.protocol.block.Certificate;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import java.util.function.Consumer;
-import coop.tidewater.node.config.DataFolder;
-import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.Genesis;
-import java.io.IOException;
-import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.ledger.Ledger;
-import java.util.List;
-import java.util.stream.LongStream;
+import coop.tidewater.node.Recovery;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import java.nio.file.Path;
-import coop.tidewater.node.Recovery;
-import coop.tidewater.protocol.roster.Roster;
-import java.util.Set;
 import coop.tidewater.node.config.SetupException;
-import coop.tidewater.protocol.Version;
-
 import coop.tidewater.node.rescue.LastBlocks.Uncertified;
 import coop.tidewater.node.rescue.RescueFolder.RescuePlan;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * One stopped node's part in restarting a network that has lost a third of its disks. Each {@linkplain #offer offers} what it has left,
@@ -71,7 +70,8 @@ public final class Rescue implements AutoCloseable {
 
     public void offer() throws IOException {
         folder.offer(id, keys.nodeKey(), ownRemains());
-        say.accept("Offered the certified blocks up to %d, and %d events. Keep the node stopped.".formatted(ledger.certified().header().height(), logged.size()));
+        say.accept("Offered the certified blocks up to %d, and %d events. Keep the node stopped."
+                .formatted(ledger.certified().header().height(), logged.size()));
     }
 
     private byte[] ownRemains() {
@@ -87,11 +87,17 @@ public final class Rescue implements AutoCloseable {
     public void sign(Set<Integer> absent) throws IOException {
         var remains = new Remains(genesis);
         remains.add(ownRemains());
-        List<Integer> awaited = folder.gatherInto(remains, say).stream().filter(seat -> !absent.contains(seat)).toList();
-        check(awaited.isEmpty(), "the nodes " + awaited + " have not offered, and may hold the only trace of a receipt. Wait for them, or name them with --without");
+        List<Integer> awaited = folder.gatherInto(remains, say).stream()
+                .filter(seat -> !absent.contains(seat))
+                .toList();
+        check(
+                awaited.isEmpty(),
+                "the nodes " + awaited
+                        + " have not offered, and may hold the only trace of a receipt. Wait for them, or name them with --without");
         Version.adviceFor(remains.newestRoster().version()).ifPresent(advice -> check(false, advice));
 
-        List<BlockHeader> derived = new LastBlocks(ledger, remains).derive().stream().map(Uncertified::header).toList();
+        List<BlockHeader> derived = new LastBlocks(ledger, remains)
+                .derive().stream().map(Uncertified::header).toList();
         if (!derived.isEmpty()) {
             folder.propose(new RescuePlan(remains.bytes(), derived));
         }
@@ -99,30 +105,47 @@ public final class Rescue implements AutoCloseable {
         if (derived.isEmpty()) {
             requireVouchedFor(plan, remains);
         } else {
-            check(derived.equals(plan.headers()), "the plan in " + folder.path() + " is not what the offers and this node's own log decide, so nothing was signed");
+            check(
+                    derived.equals(plan.headers()),
+                    "the plan in " + folder.path()
+                            + " is not what the offers and this node's own log decide, so nothing was signed");
         }
         lastSigned.restartAt(plan.restart().nextEpoch(), plan.restart().hash(genesis.hash()));
         data.declareNew();
-        folder.sign(id, plan.headers().stream().map(header -> keys.blockKey().sign(header.hash(genesis.hash()))).toList());
-        say.accept("Signed the restart at block %d, position %d. It saves %d blocks that had no certificate. %s."
-                .formatted(plan.restart().height(), plan.restart().position(), plan.headers().size() - 1, tally(plan, remains.newestRoster())));
+        folder.sign(
+                id,
+                plan.headers().stream()
+                        .map(header -> keys.blockKey().sign(header.hash(genesis.hash())))
+                        .toList());
+        say.accept("Signed the restart %s, at block %d and position %d. It saves %d blocks that had no certificate. %s."
+                .formatted(
+                        plan.restart().hash(genesis.hash()),
+                        plan.restart().height(),
+                        plan.restart().position(),
+                        plan.headers().size() - 1,
+                        tally(plan, remains.newestRoster())));
     }
 
     private RescuePlan plan() throws IOException {
-        return folder.plan().orElseThrow(() -> new SetupException("there is no plan yet. A node that still has its state must sign first"));
+        return folder.plan()
+                .orElseThrow(() ->
+                        new SetupException("there is no plan yet. A node that still has its state must sign first"));
     }
 
     /** A node without the state cannot work the blocks out, but one of more signers than can be lying has. */
     private void requireVouchedFor(RescuePlan plan, Remains remains) throws IOException {
         BlockHeader before = remains.top();
         for (BlockHeader header : plan.headers()) {
-            check(header.previous().equals(before.hash(genesis.hash())), "the plan does not follow from the highest certified block");
+            check(
+                    header.previous().equals(before.hash(genesis.hash())),
+                    "the plan does not follow from the highest certified block");
             before = header;
         }
         Roster roster = remains.newestRoster();
         check(
                 signersOf(plan, roster) > roster.tolerated(),
-                "this node has no current state, so %d others must sign first. If fewer have one, copy data/ledger from one of them".formatted(roster.tolerated() + 1));
+                "this node has no current state, so %d others must sign first. If fewer have one, copy data/ledger from one of them"
+                        .formatted(roster.tolerated() + 1));
     }
 
     private int signersOf(RescuePlan plan, Roster roster) throws IOException {
@@ -130,7 +153,8 @@ public final class Rescue implements AutoCloseable {
     }
 
     private String tally(RescuePlan plan, Roster roster) throws IOException {
-        return "%d of the %d signatures that are needed are there".formatted(signersOf(plan, roster), roster.supermajority());
+        return "%d of the %d signatures that are needed are there"
+                .formatted(signersOf(plan, roster), roster.supermajority());
     }
 
     public void finish() throws IOException {
@@ -143,14 +167,17 @@ public final class Rescue implements AutoCloseable {
         var certified = new ArrayList<CertifiedHeader>();
         for (Uncertified block : new LastBlocks(ledger, remains).derive()) {
             SortedMap<Integer, BlsSignature> shares = folder.shares(certified.size(), block.header(), block.roster());
-            check(shares.size() >= block.roster().supermajority(), "block " + block.header().height() + " lacks signatures");
+            check(
+                    shares.size() >= block.roster().supermajority(),
+                    "block " + block.header().height() + " lacks signatures");
             var signers = new BitSet();
             shares.keySet().forEach(signers::set);
             BlsSignature sum = Bls.aggregate(List.copyOf(shares.values())).orElseThrow();
             certified.add(new CertifiedHeader(block.header(), new Certificate(signers, sum)));
         }
         certified.forEach(ledger::certify);
-        say.accept("The restart is certified. Start the node" + (certified.isEmpty() ? ": it fetches what it lacks from the others." : "."));
+        say.accept("The restart is certified. Start the node"
+                + (certified.isEmpty() ? ": it fetches what it lacks from the others." : "."));
     }
 
     private static void check(boolean condition, String problem) {

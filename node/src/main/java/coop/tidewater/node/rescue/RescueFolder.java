@@ -1,31 +1,30 @@
 package coop.tidewater.node.rescue;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
-import java.util.function.Consumer;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
-import java.nio.file.Files;
 import coop.tidewater.protocol.crypto.Hash;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Optional;
-import java.nio.file.Path;
-import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
-import java.util.TreeMap;
-
-import static coop.tidewater.protocol.wire.MalformedException.require;
-
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** The files that operators share for a rescue. Anybody may have written any of them, so each is checked when it is read. */
 record RescueFolder(Path path, Hash network) {
@@ -102,7 +101,9 @@ record RescueFolder(Path path, Hash network) {
         for (Seat seat : roster.seats()) {
             try {
                 read(seat.id() + ".signed")
-                        .flatMap(in -> in.list(Integer.MAX_VALUE, BlsSignature::decode).stream().skip(index).findFirst())
+                        .flatMap(in -> in.list(Integer.MAX_VALUE, BlsSignature::decode).stream()
+                                .skip(index)
+                                .findFirst())
                         .filter(share -> Bls.verifies(List.of(seat.blockKey()), header.hash(network), share))
                         .ifPresent(share -> shares.put(roster.creatorOf(seat.id()), share));
             } catch (MalformedException spoiled) {

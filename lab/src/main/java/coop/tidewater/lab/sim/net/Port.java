@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One node's links. As between real nodes, the higher id dials the lower, and a silent link is closed. */
+/** One node's links. As between real nodes, the higher id dials the lower, unless that takes no calls, and a silent link is closed. */
 public final class Port {
     /** The process behind the port. */
     public interface Listener {
@@ -35,6 +35,7 @@ public final class Port {
     private final Encoder scratch = new Encoder();
     private final Map<Class<?>, long[]> messageBytesIn = new HashMap<>();
     private Conditions conditions;
+    private int reasonsToTakeNoCalls;
     private long bytesToClients;
     private @Nullable Listener listener;
     private @Nullable SizedMessage lastSized;
@@ -81,10 +82,26 @@ public final class Port {
             LinkEnd link = links[peer];
             if (link != null) {
                 link.tend();
-            } else if (peer < node && hears(peer) && !network.isCut(node, peer)) {
+            } else if (dials(peer) && hears(peer) && !network.isCut(node, peer)) {
                 links[peer] = LinkEnd.dial(this, network.port(peer));
             }
         }
+    }
+
+    /** A real node waits some seconds before it calls out of turn. */
+    private boolean dials(int peer) {
+        return peer != node
+                && network.port(peer).reasonsToTakeNoCalls == 0
+                && (peer < node || reasonsToTakeNoCalls > 0);
+    }
+
+    /** As behind a router, or at an address that its peers do not know yet. The links that are up stay. */
+    public void refuseCalls() {
+        reasonsToTakeNoCalls++;
+    }
+
+    public void takeCallsAgain() {
+        reasonsToTakeNoCalls--;
     }
 
     boolean hears(int peer) {
