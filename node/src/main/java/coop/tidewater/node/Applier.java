@@ -6,6 +6,7 @@ import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -14,7 +15,6 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Restorer;
-import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -86,8 +86,8 @@ final class Applier {
         thread.execute(() -> restorer.restore(snapshot, changes));
     }
 
-    void keep(int peer, Message.Piece piece) {
-        thread.execute(() -> restorer.keep(peer, piece));
+    void keep(int peer, PieceId id, byte[] chunk) {
+        thread.execute(() -> restorer.keep(peer, id, chunk));
     }
 
     private void report(Applied applied) {

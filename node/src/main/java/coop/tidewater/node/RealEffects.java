@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.INFO;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.DivergenceException;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.block.Block;
@@ -49,7 +50,7 @@ record RealEffects(
     @Override
     public void serve(int peer, Message.Request request) {
         donorThread.execute(() -> {
-            Message.Answer answer = request.answerFrom(ledger);
+            List<Message.Slice> answer = Message.Slice.of(request, request.answerFrom(ledger));
             loop.post(replica -> replica.served(peer, answer));
         });
     }
@@ -104,8 +105,8 @@ record RealEffects(
     }
 
     @Override
-    public void keep(int peer, Message.Piece piece) {
-        applier.keep(peer, piece);
+    public void keep(int peer, PieceId id, byte[] chunk) {
+        applier.keep(peer, id, chunk);
     }
 
     @Override

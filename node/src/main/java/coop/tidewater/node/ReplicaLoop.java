@@ -7,7 +7,6 @@ import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;
-import coop.tidewater.replica.host.StageTimer;
 import coop.tidewater.replica.wire.Message;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;

@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-import coop.tidewater.replica.host.StageTimer.Stage;
+import coop.tidewater.node.StageTimer.Stage;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;

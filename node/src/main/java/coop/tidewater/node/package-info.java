@@ -6,7 +6,7 @@
  * While it is down  rescue/ restarts a network that has lost a third of its disks
  * Into the replica  ReplicaLoop, ReplicaHost, SystemClock, SteppedClock; net/ is the links to peers, and api/ those to clients
  * Out of it         RealEffects, Applier, SignaturePool, SpotChecker, KeySigner; log/ is the event log
- * Watching          Metrics, QuotaMetrics, ProposalMetrics, StageMetrics, ThreadTimes, Strain, Tap
+ * Watching          Metrics, QuotaMetrics, ProposalMetrics, StageTimer, StageMetrics, ThreadTimes, Strain, Tap
  * </pre>
  */
 package coop.tidewater.node;

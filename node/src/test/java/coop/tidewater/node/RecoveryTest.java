@@ -70,7 +70,9 @@ class RecoveryTest {
     void anEmptyDiskIsFilledInSpiteOfALyingPeerAndTheNodeCountsAgain() throws Exception {
         network.start(0, 1, 3);
         startInProcess(2, altering("send", arguments -> {
-            if (arguments[1] instanceof Message.Piece piece && piece.bytes().length > 0) {
+            if (arguments[1] instanceof Message.Slice piece
+                    && piece.request() instanceof Message.AskPiece
+                    && piece.bytes().length > 0) {
                 piece.bytes()[piece.bytes().length / 2] ^= 1;
             }
         }));

@@ -1,6 +1,7 @@
 package coop.tidewater.replica;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -58,7 +59,7 @@ public interface Effects {
     void restore(Anchor snapshot, List<EpochChange> changes);
 
     /** Goes to the {@link Restorer}, on the same thread. */
-    void keep(int peer, Message.Piece piece);
+    void keep(int peer, PieceId id, byte[] chunk);
 
     /** A new epoch has begun, with these peers. */
     void enter(Roster roster);

@@ -6,6 +6,7 @@ import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -13,6 +14,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.create.DoubleSignGuard;
 import coop.tidewater.replica.dag.NextEpochEvents;
@@ -32,11 +34,13 @@ import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.mempool.Mempool;
 import coop.tidewater.replica.peers.LinkEstimate;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.sync.BlockSync;
 import coop.tidewater.replica.sync.ChunkFetcher;
+import coop.tidewater.replica.sync.Downloader;
 import coop.tidewater.replica.sync.SnapshotSync;
 import coop.tidewater.replica.sync.SyncServer;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -69,6 +73,7 @@ public final class Replica {
     private final SendQueue sendQueue;
     private final Mempool mempool;
     private final Certifier certifier;
+    private final Downloader downloader;
     private final BlockSync blockSync;
     private final SnapshotSync snapshotSync;
     private final ChunkFetcher chunks;
@@ -99,9 +104,11 @@ public final class Replica {
         if (!start.hasState()) {
             certifier.suspend();
         }
-        blockSync = new BlockSync(certifier, settings, peers, sendQueue, clock, counters);
-        snapshotSync = new SnapshotSync(settings, peers, effects, counters, certifier, signatures, sendQueue, clock);
-        chunks = new ChunkFetcher(peers, sendQueue, effects, clock, counters);
+        downloader = new Downloader(peers, sendQueue, clock, settings.mempoolBytes());
+        blockSync = new BlockSync(certifier, settings, peers, downloader, clock, counters);
+        chunks = new ChunkFetcher(downloader, effects, clock, counters);
+        snapshotSync = new SnapshotSync(
+                settings, peers, effects, counters, certifier, signatures, sendQueue, downloader, chunks);
         syncServer = new SyncServer(effects, sendQueue, clock);
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
@@ -118,17 +125,16 @@ public final class Replica {
     public void disconnected(int peer) {
         peers.disconnected(peer);
         sendQueue.disconnected(peer);
-        chunks.disconnected(peer);
+        downloader.disconnected(peer);
         syncServer.disconnected(peer);
-        blockSync.disconnected(peer);
     }
 
     public void receive(int peer, Message message) {
         if (!peers.isConnected(peer)) {
             return;
         }
-        if (!(message instanceof Message.Piece)) {
-            chunks.yieldTo(message.sizeBytes());
+        if (!(message instanceof Message.Slice)) {
+            downloader.yieldTo(message.sizeBytes());
         }
         switch (message) {
             case Vouch vouch -> epoch.vouching.receive(peer, vouch);
@@ -154,11 +160,21 @@ public final class Replica {
             }
             case Message.Certified certified -> certifier.receive(peer, certified);
             case Message.Request request -> syncServer.receive(peer, request);
-            case Message.Slice slice -> blockSync.receive(peer, slice);
-            case Message.Blocks blocks -> blockSync.receive(peer, blocks);
-            case Message.Offer offer -> snapshotSync.receive(peer, offer);
-            case Message.Epochs epochs -> snapshotSync.receive(peer, epochs);
-            case Message.Piece chunk -> chunks.receive(peer, chunk);
+            case Message.Slice slice ->
+                downloader.receive(peer, slice).ifPresent(answer -> receiveAnswer(peer, slice.request(), answer));
+        }
+    }
+
+    private void receiveAnswer(int peer, Message.Request request, byte[] answer) {
+        try {
+            switch (request) {
+                case Message.AskBlock asked -> blockSync.receive(peer, asked.height(), answer);
+                case Message.AskOffer _ -> snapshotSync.receiveOffer(peer, answer);
+                case Message.AskEpochs asked -> snapshotSync.receiveEpochs(peer, asked.fromEpoch(), answer);
+                case Message.AskPiece asked -> chunks.receive(peer, asked.id(), answer);
+            }
+        } catch (MalformedException e) {
+            downloader.report(peer, Offence.FORGED_ANSWER);
         }
     }
 
@@ -236,7 +252,7 @@ public final class Replica {
     }
 
     /** Answers {@link Effects#serve}. */
-    public void served(int peer, Message.Answer answer) {
+    public void served(int peer, List<Message.Slice> answer) {
         syncServer.served(peer, answer);
     }
 
@@ -244,8 +260,8 @@ public final class Replica {
         chunks.need(shortfall);
     }
 
-    void checked(int peer, Message.Piece piece, Delivery delivery) {
-        chunks.checked(peer, piece, delivery);
+    void checked(int peer, PieceId id, int bytes, Delivery delivery) {
+        chunks.checked(peer, id, bytes, delivery);
     }
 
     void restored(BlockHeader snapshot, Applied head) {
@@ -270,7 +286,10 @@ public final class Replica {
             peers.seated().forEach(peer -> epoch.gossip.sendStatus(peer.id));
         }
         wasCurrent = blockSync.isCurrent();
-        long dueMillis = Math.min(Math.min(sweepMillis, blockSync.tick()), chunks.tick(blockSync.isBusy()));
+        // Blocks have the first pick of the link.
+        blockSync.tick();
+        chunks.tick();
+        long dueMillis = Math.min(sweepMillis, downloader.tick());
         dueMillis = Math.min(Math.min(dueMillis, epoch.tick(blockSync)), sendQueue.tick());
         syncServer.tick();
         return dueMillis;

@@ -2,13 +2,13 @@ package coop.tidewater.replica;
 
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -49,9 +49,9 @@ public final class Restorer {
         reportShortfall();
     }
 
-    public void keep(int peer, Message.Piece piece) {
-        Delivery delivery = ledger.take(piece.id(), piece.bytes());
-        replica.accept(core -> core.checked(peer, piece, delivery));
+    public void keep(int peer, PieceId id, byte[] chunk) {
+        Delivery delivery = ledger.take(id, chunk);
+        replica.accept(core -> core.checked(peer, id, chunk.length, delivery));
         BlockHeader snapshot = target;
         if (snapshot != null && !ledger.isRestoring()) {
             target = null;

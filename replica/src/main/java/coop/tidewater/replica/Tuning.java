@@ -96,25 +96,25 @@ public final class Tuning {
     /** How many events of a hoarded chain are sent at once. */
     public static final int CHAIN_EVENTS = 16;
 
-    /** Chunks that one peer may be asked for at once, which keeps a far one busy. */
-    public static final int CHUNKS_PER_PEER = 32;
+    /** Blocks or chunks that one peer may be asked for at once, which keeps a far one busy. */
+    public static final int DOWNLOADS_PER_PEER = 32;
 
-    /** Chunks that are asked for or being checked, from all peers. */
-    public static final int CHUNKS_UNDER_WAY = 192;
+    /** Blocks or chunks that are asked for at once, from all peers. */
+    public static final int DOWNLOADS_UNDER_WAY = 192;
 
-    /** Stretches of blocks that are asked for at once. At the peak one peer can spare little more than the blocks grow by. */
-    public static final int STRETCHES_UNDER_WAY = 8;
+    /** Of long ones there are fewer, or they would queue on this node's link, ahead of its gossip. */
+    public static final int DOWNLOAD_BYTES_UNDER_WAY = 10 << 20;
 
-    /** Long blocks are asked for in fewer stretches, or they would queue on this node's link, ahead of its gossip. */
-    public static final int BLOCK_BYTES_UNDER_WAY = 10 << 20;
+    /** How long blocks may wait for a page of posts, before a snapshot takes their place. Behind thin links the longest takes half of this. */
+    public static final int PAGE_PATIENCE_MILLIS = 30_000;
 
     /** A node that is further behind answers no reads. It is also how many fetched blocks may wait for the ledger. */
     public static final int CURRENT_LAG_BLOCKS = 32;
 
-    /** Shares are kept this far beyond the newest certified block, and blocks are asked for as many times over as there are stretches. */
+    /** Shares are kept this far beyond the newest certified block, and blocks are asked for as far. */
     public static final int BLOCKS_AHEAD = 256;
 
-    /** The room for each kind of data that cannot be checked yet: slices, blocks out of order, the next epoch's events. */
+    /** The room for each kind of data that cannot be checked yet: slices of chunks, blocks out of order, the next epoch's events. */
     public static final int UNCHECKED_BYTES = 64 << 20;
 
     // The graph.

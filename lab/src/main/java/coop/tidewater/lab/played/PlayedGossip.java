@@ -1,7 +1,6 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -87,12 +86,11 @@ final class PlayedGossip {
     }
 
     private void serve(PlayedNode node, Message.Request request) {
-        Message.Answer answer = request.answerFrom(ledger);
-        if (answer instanceof Message.Blocks(List<Block> blocks)) {
-            blocksServed.addAndGet(
-                    blocks.stream().filter(block -> block.body().length > 0).count());
+        byte[] answer = request.answerFrom(ledger);
+        if (request instanceof Message.AskBlock asked && asked.withBody() && answer.length > 0) {
+            blocksServed.incrementAndGet();
         }
-        node.send(answer);
+        Message.Slice.of(request, answer).forEach(node::send);
     }
 
     private PlayedNode anyNode() {

@@ -3,7 +3,6 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.replica.wire.Message;
 import java.util.random.RandomGenerator;
 
 /**
@@ -97,9 +96,8 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
     }
 
     /** A manifest stands for comparing the disk with it, and for loading the state at the end. */
-    double keeping(Message.Piece piece) {
-        double items =
-                piece.id().kind() == PieceId.Kind.MANIFEST ? piece.sizeBytes() * 14.0 : piece.sizeBytes() / 300.0;
+    double keeping(PieceId id, int bytes) {
+        double items = id.kind() == PieceId.Kind.MANIFEST ? bytes * 14.0 : bytes / 300.0;
         return items * applyMicrosPerItem;
     }
 }

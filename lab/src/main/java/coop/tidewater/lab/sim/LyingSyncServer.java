@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -11,29 +12,32 @@ import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** Takes part honestly in all but helping others to catch up: half of its answers are forged, empty or never sent. */
 record LyingSyncServer(RandomGenerator random) implements Middleman {
     @Override
     public void outgoing(int peer, Message message, Channel links) {
-        if (message instanceof Message.Slice slice && random.nextBoolean()) {
-            links.pass(peer, new Message.Slice(slice.height(), new byte[slice.bytes().length]));
-        } else if (!(message instanceof Message.Answer answer) || random.nextBoolean()) {
+        if (!(message instanceof Message.Slice slice) || random.nextBoolean()) {
             links.pass(peer, message);
         } else if (random.nextInt(4) > 0) {
-            links.pass(peer, falsify(answer));
+            links.pass(peer, falsify(slice));
         }
     }
 
-    private Message.Answer falsify(Message.Answer answer) {
-        return switch (answer) {
-            case Message.Piece piece -> new Message.Piece(piece.id(), alter(piece.bytes()));
-            case Message.Blocks blocks ->
-                new Message.Blocks(blocks.blocks().stream().map(this::alter).toList());
-            case Message.Offer offer ->
-                new Message.Offer(offer.newest().stream().map(this::alter).toList(), 0);
-            case Message.Epochs _ -> new Message.Epochs(List.of());
+    private Message falsify(Message.Slice slice) {
+        if (slice.request() instanceof Message.AskPiece || !Answers.isWhole(slice)) {
+            return Answers.withBytes(slice, alter(slice.bytes()));
+        }
+        return switch (slice.request()) {
+            case Message.AskBlock _ -> Answers.alterBlock(slice, block -> Optional.of(alter(block)));
+            case Message.AskOffer _ ->
+                Answers.alterOffer(
+                        slice,
+                        offer -> new Message.Offer(
+                                offer.newest().stream().map(this::alter).toList(), 0));
+            default -> Answers.alterEpochs(slice, _ -> List.of());
         };
     }
 
@@ -70,7 +74,7 @@ record LyingSyncServer(RandomGenerator random) implements Middleman {
 
     private byte[] alter(byte[] bytes) {
         if (bytes.length == 0 || random.nextInt(4) == 0) {
-            return Arrays.copyOf(bytes, random.nextInt(bytes.length + 2));
+            return Arrays.copyOf(bytes, Math.min(Message.Slice.MAX_BYTES, random.nextInt(bytes.length + 2)));
         }
         byte[] altered = bytes.clone();
         altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));

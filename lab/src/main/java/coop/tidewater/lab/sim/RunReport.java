@@ -6,7 +6,7 @@ import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.report.Report;
 import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.replica.host.StageTimer.Stage;
+import coop.tidewater.node.StageTimer.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -9,6 +9,8 @@ import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.node.StageTimer;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -22,7 +24,6 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.Restorer;
-import coop.tidewater.replica.host.StageTimer;
 import coop.tidewater.replica.host.Start;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
@@ -223,7 +224,7 @@ final class SimulatedNode implements Effects, Port.Listener {
     @Override
     public void serve(int peer, Message.Request request) {
         processor.later(READ_MICROS, () -> {
-            Message.Answer answer = request.answerFrom(ledger);
+            List<Message.Slice> answer = Message.Slice.of(request, request.answerFrom(ledger));
             post(replica -> replica.served(peer, answer));
         });
     }
@@ -234,8 +235,8 @@ final class SimulatedNode implements Effects, Port.Listener {
     }
 
     @Override
-    public void keep(int peer, Message.Piece piece) {
-        ledgerThread.run(costs.keeping(piece), () -> restorer.keep(peer, piece));
+    public void keep(int peer, PieceId id, byte[] chunk) {
+        ledgerThread.run(costs.keeping(id, chunk.length), () -> restorer.keep(peer, id, chunk));
     }
 
     @Override

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.workload.Fault;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -97,13 +99,7 @@ class AttacksTest {
         return new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                links.pass(
-                        peer,
-                        message instanceof Message.Blocks(List<Block> blocks)
-                                ? new Message.Blocks(blocks.stream()
-                                        .map(AttacksTest::spoiled)
-                                        .toList())
-                                : message);
+                links.pass(peer, Answers.alterBlock(message, block -> Optional.of(spoiled(block))));
             }
         };
     }
@@ -128,7 +124,7 @@ class AttacksTest {
         var seesNoSnapshots = new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (!(message instanceof Message.Offer)) {
+                if (!Answers.isTo(Message.AskOffer.class, message)) {
                     replica.pass(peer, message);
                 }
             }
@@ -163,13 +159,11 @@ class AttacksTest {
                 while (!heldBack.isEmpty() && heldBack.firstKey() <= now) {
                     links.pass(returner, heldBack.pollFirstEntry().getValue());
                 }
-                if (message instanceof Message.Blocks(List<Block> blocks) && peer == returner) {
-                    heldBack.put(
-                            now + JUST_IN_TIME_MILLIS,
-                            new Message.Blocks(blocks.stream().limit(1).toList()));
+                if (Answers.isTo(Message.AskBlock.class, message) && peer == returner) {
+                    heldBack.put(now + JUST_IN_TIME_MILLIS, message);
                 } else if (message instanceof Message.Echo) {
                     links.pass(peer, new Message.Echo(Integer.MAX_VALUE));
-                } else if (!(message instanceof Message.Piece)) {
+                } else if (!Answers.isTo(Message.AskPiece.class, message)) {
                     links.pass(peer, message);
                 }
             }
@@ -191,7 +185,11 @@ class AttacksTest {
         var hasPruned = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                links.pass(peer, message instanceof Message.Blocks ? new Message.Blocks(List.of()) : message);
+                links.pass(
+                        peer,
+                        message instanceof Message.Slice slice && slice.request() instanceof Message.AskBlock
+                                ? Answers.withBytes(slice, new byte[0])
+                                : message);
             }
         };
         var seconds = new ArrayList<RunRecorder.Second>();

@@ -2,10 +2,10 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.replica.host.Counters;
@@ -72,10 +72,10 @@ class ComingBackTest {
         var seesNoSnapshots = new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (message instanceof Message.Slice slice) {
+                if (message instanceof Message.Slice slice && !Answers.isWhole(slice) && slice.bytes().length > 0) {
                     slices.add(slice);
                 }
-                if (!(message instanceof Message.Offer)) {
+                if (!Answers.isTo(Message.AskOffer.class, message)) {
                     replica.pass(peer, message);
                 }
             }
@@ -87,7 +87,7 @@ class ComingBackTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(slices)
-                .extracting(slice -> slice.height() + " " + Hash.of(slice.bytes()))
+                .extracting(slice -> slice.request() + " " + slice.number())
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
         assertThat(result.counts().of(Counters.Mark.BLOCKS_REJECTED)).isZero();
@@ -237,7 +237,9 @@ class ComingBackTest {
         var withholder = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (!(message instanceof Message.Piece piece && piece.id().kind() == PieceId.Kind.SPACES)) {
+                if (!(message instanceof Message.Slice slice
+                        && slice.request() instanceof Message.AskPiece piece
+                        && piece.id().kind() == PieceId.Kind.SPACES)) {
                     links.pass(peer, message);
                 }
             }

@@ -73,6 +73,16 @@ class FailedSeedsTest {
     }
 
     @Test
+    void seed9501086ALinksQueueIsShorterThanAPageOfPosts() {
+        passesWithHardships(9_501_086, "3.974 s to 4.759 s");
+    }
+
+    @Test
+    void seed9503582ALinksQueueIsShorterThanAPageOfPosts() {
+        passesWithHardships(9_503_582, "4.827 s to 6.262 s");
+    }
+
+    @Test
     void seed360020OneNodeKeepsRefusingALibraryWhoseOtherRequestsWereLost() {
         Plan plan = RandomPlan.of(360_020, Edition.HARD).with(ClientKind.LIBRARY);
 

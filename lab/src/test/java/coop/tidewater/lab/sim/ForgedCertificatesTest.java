@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
@@ -36,12 +37,12 @@ class ForgedCertificatesTest {
                 .during(
                         9.9,
                         16,
-                        forging(message -> message instanceof Message.Epochs(List<EpochChange> changes)
-                                ? new Message.Epochs(changes.stream()
+                        forging(message -> Answers.alterEpochs(
+                                message,
+                                changes -> changes.stream()
                                         .map(this::toTheLiarsRoster)
-                                        .toList())
-                                : message))
-                .during(9.9, 16, new Wiretap(RETURNER, _ -> liarFirst(Message.Epochs.class)))
+                                        .toList())))
+                .during(9.9, 16, new Wiretap(RETURNER, _ -> liarFirst(Message.AskEpochs.class)))
                 .run(16);
         assertThat(forgeriesDelivered).isPositive();
         assertThat(result.violations()).isEmpty();
@@ -54,15 +55,15 @@ class ForgedCertificatesTest {
         Result result = script.during(
                         9.9,
                         16,
-                        forging(message -> message instanceof Message.Offer offer
-                                ? new Message.Offer(
+                        forging(message -> Answers.alterOffer(
+                                message,
+                                offer -> new Message.Offer(
                                         offer.newest().stream()
                                                 .map(this::withForgedCertificate)
                                                 .toList(),
-                                        offer.oldestHeight())
-                                : message))
+                                        offer.oldestHeight()))))
                 .during(9.9, 16, new Wiretap(RETURNER, machine -> new Middleman() {
-                    private final Middleman network = liarFirst(Message.Offer.class);
+                    private final Middleman network = liarFirst(Message.AskOffer.class);
 
                     @Override
                     public void incoming(int peer, Message message, Channel replica) {
@@ -91,14 +92,14 @@ class ForgedCertificatesTest {
     }
 
     /** A network that loses the honest answers of this kind until the liar's has come. */
-    private Middleman liarFirst(Class<? extends Message> kind) {
+    private Middleman liarFirst(Class<? extends Message.Request> kind) {
         return new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (kind.isInstance(message) && peer == LIAR) {
+                if (Answers.isTo(kind, message) && peer == LIAR) {
                     forgeriesDelivered++;
                 }
-                if (!kind.isInstance(message) || forgeriesDelivered > 0) {
+                if (!Answers.isTo(kind, message) || forgeriesDelivered > 0) {
                     replica.pass(peer, message);
                 }
             }

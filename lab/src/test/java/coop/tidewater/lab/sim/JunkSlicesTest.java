@@ -2,14 +2,17 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Two serving peers of seven lie with their slices. Those with enough accomplices to fill the room are in {@code SlicesTest}. */
@@ -42,32 +45,46 @@ class JunkSlicesTest {
     /** Once asked, it sends two slices of junk with every other message. */
     private static Middleman neverEnds() {
         var wasAsked = new AtomicBoolean();
+        var junkSlices = new AtomicInteger();
         return new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (message instanceof Message.Blocks || message instanceof Message.Slice) {
+                if (Answers.isTo(Message.AskBlock.class, message)) {
                     wasAsked.set(true);
                     return;
                 }
                 links.pass(peer, message);
                 if (peer == RETURNER && wasAsked.get()) {
-                    var junk = new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]);
-                    links.pass(peer, junk);
-                    links.pass(peer, junk);
+                    for (int i = 0; i < 2; i++) {
+                        links.pass(
+                                peer,
+                                new Message.Slice(
+                                        new Message.AskBlock(1, true),
+                                        junkSlices.getAndIncrement(),
+                                        false,
+                                        new byte[Message.Slice.MAX_BYTES]));
+                    }
                 }
             }
         };
     }
 
-    /** True bytes, but twice, and as the next block's too. */
+    /** True bytes, but each slice after a block's first has those of the one before. */
     private static Middleman jumbles() {
         return new Middleman() {
+            private byte[] previous = new byte[0];
+
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                links.pass(peer, message);
-                if (message instanceof Message.Slice slice) {
-                    links.pass(peer, slice);
-                    links.pass(peer, new Message.Slice(slice.height() + 1, slice.bytes()));
+                if (message instanceof Message.Slice slice && slice.request() instanceof Message.AskBlock) {
+                    links.pass(
+                            peer,
+                            slice.number() > 0
+                                    ? Answers.withBytes(slice, Arrays.copyOf(previous, slice.bytes().length))
+                                    : slice);
+                    previous = slice.bytes();
+                } else {
+                    links.pass(peer, message);
                 }
             }
         };
@@ -95,13 +112,13 @@ class JunkSlicesTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            if (message instanceof Message.Slice slice && LIARS.contains(peer)) {
+            if (message instanceof Message.Slice slice && slice.number() > 0 && LIARS.contains(peer)) {
                 liarsHeard.add(peer);
                 junkBytes += peer == 0 ? slice.bytes().length : 0;
             }
-            boolean isDonation = message instanceof Message.Slice || message instanceof Message.Blocks;
+            boolean isDonation = Answers.isTo(Message.AskBlock.class, message);
             boolean isLost = isDonation && !LIARS.contains(peer) && !liarsHeard.equals(LIARS);
-            if (!isLost && !(message instanceof Message.Offer)) {
+            if (!isLost && !Answers.isTo(Message.AskOffer.class, message)) {
                 replica.pass(peer, message);
             }
         }

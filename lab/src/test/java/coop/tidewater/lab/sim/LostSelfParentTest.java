@@ -2,13 +2,15 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Middleman;
-import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -68,13 +70,14 @@ class LostSelfParentTest {
                             .filter(event -> event.round() == signedRound + 1)
                             .forEach(event -> replica.pass(event.creator(), CompactEvent.whole(event)));
                 }
-                if (message instanceof Message.Blocks(List<Block> blocks)) {
+                if (message instanceof Message.Slice slice && slice.request() instanceof Message.AskBlock) {
                     replica.pass(
                             peer,
-                            new Message.Blocks(blocks.stream()
-                                    .filter(block -> block.header().round() <= lastRound)
-                                    .toList()));
-                } else if (!(message instanceof CompactEvent || message instanceof Message.Offer)) {
+                            Answers.alterBlock(
+                                    slice,
+                                    block -> Optional.of(block)
+                                            .filter(_ -> block.header().round() <= lastRound)));
+                } else if (!(message instanceof CompactEvent || Answers.isTo(Message.AskOffer.class, message))) {
                     replica.pass(peer, message);
                 }
             }

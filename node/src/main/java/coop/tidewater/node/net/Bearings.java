@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.EventLoop;
 import java.net.ProtocolException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +27,13 @@ final class Bearings {
     private static final int LOST_AFTER_MILLIS = 5_000;
     private static final int ANSWER_MILLIS = 5_000;
     private static final int MAX_GUIDES = 4;
+    private static final int MAX_SLICES = Link.MAX_FRAME_BYTES / Message.Slice.MAX_BYTES;
 
     private final Mesh mesh;
     private final Hash network;
     private final EventLoop loop;
     private final Executor checks;
+    private final Map<Link, List<Message.Slice>> answers = new HashMap<>();
     private final Map<Link, Future<?>> deadlines = new HashMap<>();
     private volatile boolean hasEnoughPeers;
     private volatile long hadEnoughPeersNanos = System.nanoTime();
@@ -62,22 +67,37 @@ final class Bearings {
 
     private void ask(Link guide) {
         deadlines.put(guide, loop.schedule(() -> dismiss(guide), ANSWER_MILLIS, MILLISECONDS));
-        // Not counted as a request, which would allow a stranger a very large frame.
-        guide.write(Link.frame(new Message.AskEpochs(mesh.roster().epoch())::encode), false);
+        answers.put(guide, new ArrayList<>());
+        guide.write(Link.frame(new Message.AskEpochs(mesh.roster().epoch())::encode));
         guide.flush();
     }
 
     /** A guide keeps its place while its answer is checked, and its deadline is spent, so it can cause one check at a time. */
     void heard(Link guide, Message message) {
         Future<?> deadline = deadlines.get(guide);
-        if (message instanceof Message.Epochs(List<EpochChange> changes)
-                && deadline != null
-                && deadline.cancel(false)) {
+        List<Message.Slice> answer = answers.get(guide);
+        if (!(message instanceof Message.Slice slice)
+                || deadline == null
+                || answer == null
+                || answer.size() >= MAX_SLICES) {
+            return;
+        }
+        answer.add(slice);
+        if (slice.isLast() && deadline.cancel(false)) {
+            answers.remove(guide);
             Roster known = mesh.roster();
             checks.execute(() -> {
-                Roster newest = newestAfter(known, changes);
+                Roster newest = newestAfter(known, changesIn(answer));
                 mesh.execute(() -> learn(guide, newest));
             });
+        }
+    }
+
+    private static List<EpochChange> changesIn(List<Message.Slice> answer) {
+        try {
+            return Decoder.whole(Message.Slice.join(answer), Message.AskEpochs::decodeAnswer);
+        } catch (MalformedException none) {
+            return List.of();
         }
     }
 
@@ -106,6 +126,7 @@ final class Bearings {
     /** If its key has turned out to be seated, the next call will make a proper link. */
     private void dismiss(Link guide) {
         deadlines.remove(guide);
+        answers.remove(guide);
         guide.close(new ProtocolException("its key " + guide.key() + " was not in the roster"));
     }
 }

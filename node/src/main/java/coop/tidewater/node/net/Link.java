@@ -35,7 +35,6 @@ final class Link extends ByteToMessageDecoder {
     static final int HEARTBEAT_MILLIS = 1_500;
     static final int SILENCE_MILLIS = 6_000;
 
-    /** A block has to fit in one frame, so a peer that owes an answer may send one of the {@link LongFrames}. */
     static final int MAX_FRAME_BYTES = 4 << 20;
 
     /** With this much handed to the replica and not yet dealt with, reading stops and TCP holds the peer back. */
@@ -54,7 +53,6 @@ final class Link extends ByteToMessageDecoder {
     private int peer = -1;
     private int version;
     private boolean isGuide;
-    private int unansweredRequests;
     private @Nullable Throwable failure;
 
     Link(Mesh mesh, Channel channel, Hash network, PeerTraffic traffic) {
@@ -62,11 +60,6 @@ final class Link extends ByteToMessageDecoder {
         this.channel = channel;
         this.network = network;
         this.traffic = traffic;
-    }
-
-    /** Offers are asked of every peer, and are short. */
-    static boolean invitesLongAnswer(Message message) {
-        return message instanceof Message.Request && !(message instanceof Message.AskOffer);
     }
 
     static byte[] frame(Consumer<Encoder> content) {
@@ -95,7 +88,7 @@ final class Link extends ByteToMessageDecoder {
     }
 
     /** A link never skips a message, so one whose queue is full is closed. The replica repairs what was lost. */
-    void write(byte[] frame, boolean isRequest) {
+    void write(byte[] frame) {
         if (failure != null || !channel.isActive()) {
             return;
         }
@@ -104,7 +97,6 @@ final class Link extends ByteToMessageDecoder {
             close(new IOException("it does not keep up with what is sent to it"));
             return;
         }
-        unansweredRequests += isRequest ? 1 : 0;
         channel.write(Unpooled.wrappedBuffer(frame));
     }
 
@@ -130,10 +122,8 @@ final class Link extends ByteToMessageDecoder {
             if (length < 0 || length > maxFrameBytes()) {
                 reject(new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes is too long"));
             } else if (in.readableBytes() < Integer.BYTES + length) {
-                mesh.longFrames().arriving(this, length);
                 return;
             } else {
-                mesh.longFrames().ended(this);
                 var frame = new byte[length];
                 in.skipBytes(Integer.BYTES).readBytes(frame);
                 receive(frame);
@@ -152,10 +142,7 @@ final class Link extends ByteToMessageDecoder {
 
     /** A key has only one link, but any number of connections that have yet to say hello. */
     private int maxFrameBytes() {
-        if (peer < 0 && !isGuide) {
-            return Hello.MAX_BYTES;
-        }
-        return unansweredRequests > 0 ? LongFrames.MAX_BYTES : MAX_FRAME_BYTES;
+        return peer < 0 && !isGuide ? Hello.MAX_BYTES : MAX_FRAME_BYTES;
     }
 
     private void receive(byte[] frame) {
@@ -196,9 +183,6 @@ final class Link extends ByteToMessageDecoder {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             compact.checkAhead(key);
         }
-        if (message instanceof Message.Answer && !(message instanceof Message.Offer) && unansweredRequests > 0) {
-            unansweredRequests--;
-        }
         if (unhandledBytes.addAndGet(weightBytes) > MAX_UNHANDLED_BYTES) {
             channel.config().setAutoRead(false);
         }
@@ -228,13 +212,13 @@ final class Link extends ByteToMessageDecoder {
     private void sayHello() throws IOException, CertificateException {
         var session = channel.pipeline().get(SslHandler.class).engine().getSession();
         key = PinnedTls.keyIn(session.getPeerCertificates()[0]);
-        write(frame(out -> Hello.encode(network, out)), false);
+        write(frame(out -> Hello.encode(network, out)));
         flush();
     }
 
     private void sendHeartbeat() {
         if (peer >= 0 && channel.isWritable()) {
-            write(HEARTBEAT, false);
+            write(HEARTBEAT);
             flush();
         }
     }

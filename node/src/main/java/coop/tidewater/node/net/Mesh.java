@@ -93,7 +93,7 @@ public final class Mesh implements AutoCloseable {
         void received(int peer, Message message, Runnable handled);
     }
 
-    private record Posting(int[] peers, byte[] frame, boolean isRequest) {}
+    private record Posting(int[] peers, byte[] frame) {}
 
     private final NodeConfig config;
     private final PublicKey ownKey;
@@ -101,7 +101,6 @@ public final class Mesh implements AutoCloseable {
     private final Function<Seat, String> addresses;
     private final Listener listener;
     private final PeerTraffic traffic = new PeerTraffic();
-    private final LongFrames longFrames = new LongFrames();
     private final PinnedTls tls;
     private final Gathering gathering = new Gathering(Duration.ZERO);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
@@ -188,7 +187,7 @@ public final class Mesh implements AutoCloseable {
 
     /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */
     public void send(int[] peers, Message message) {
-        postings.add(new Posting(peers, Link.frame(message::encode), Link.invitesLongAnswer(message)));
+        postings.add(new Posting(peers, Link.frame(message::encode)));
     }
 
     /** Sends all that waits, in one write to each peer. */
@@ -219,7 +218,7 @@ public final class Mesh implements AutoCloseable {
             for (int peer : posting.peers()) {
                 Link link = links.get(peer);
                 if (link != null) {
-                    link.write(posting.frame(), posting.isRequest());
+                    link.write(posting.frame());
                     written.add(link);
                 }
             }
@@ -331,7 +330,6 @@ public final class Mesh implements AutoCloseable {
     }
 
     void closed(Link link, Throwable failure) {
-        longFrames.ended(link);
         strangers.remove(link);
         if (loop.isShuttingDown()) {
             return;
@@ -368,10 +366,6 @@ public final class Mesh implements AutoCloseable {
 
     boolean isCreatorOf(CompactEvent compact, int peer) {
         return roster.creatorOf(peer) == compact.ref().creator();
-    }
-
-    LongFrames longFrames() {
-        return longFrames;
     }
 
     Listener listener() {

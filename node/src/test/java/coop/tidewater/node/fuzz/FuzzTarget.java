@@ -17,6 +17,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
@@ -119,7 +120,14 @@ enum FuzzTarget {
             throw new AssertionError("a message was accepted that cannot be passed on", e);
         }
         if (message instanceof Message.Request request) {
-            bytesOf(request.answerFrom(Specimens.LEDGER)::encode);
+            var _ = request.answerFrom(Specimens.LEDGER);
+        } else if (message instanceof Message.Slice slice) {
+            switch (slice.request()) {
+                case Message.AskBlock _ -> canonical(slice.bytes(), Block::decode, Block::encode);
+                case Message.AskOffer _ -> Decoder.whole(slice.bytes(), Message.Offer::decode);
+                case Message.AskEpochs _ -> Decoder.whole(slice.bytes(), Message.AskEpochs::decodeAnswer);
+                case Message.AskPiece _ -> {}
+            }
         }
     }
 

@@ -116,17 +116,26 @@ final class Specimens {
                         new Message.ForwardBatch(1, event.payload().items()),
                         new Message.Declined(1),
                         new Message.Share(2, 1, NO_SIGNATURE),
-                        new Message.Fetch(1, 1, 8),
-                        new Message.Blocks(blocks()),
-                        new Message.Slice(1, new byte[] {1, 2, 3}),
+                        new Message.AskBlock(1, true),
+                        answerTo(new Message.AskBlock(1, true)),
                         new Message.AskOffer(),
-                        new Message.AskOffer().answerFrom(LEDGER),
+                        answerTo(new Message.AskOffer()),
                         new Message.AskEpochs(0),
-                        new Message.Epochs(List.of(EPOCH_CHANGE)),
+                        new Message.Slice(
+                                new Message.AskEpochs(0),
+                                0,
+                                true,
+                                new Encoder()
+                                        .list(List.of(EPOCH_CHANGE), EpochChange::encode)
+                                        .toBytes()),
                         new Message.AskPiece(piece),
                         new Message.AskPiece(new PieceId(PieceId.Kind.POSTS, 0, Hash.ZERO)),
-                        new Message.AskPiece(piece).answerFrom(LEDGER))
+                        answerTo(new Message.AskPiece(piece)))
                 .map(message -> bytesOf(message::encode));
+    }
+
+    private static Message answerTo(Message.Request request) {
+        return Message.Slice.of(request, request.answerFrom(LEDGER)).getFirst();
     }
 
     static Stream<byte[]> requests() {

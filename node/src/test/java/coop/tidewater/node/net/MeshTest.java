@@ -19,6 +19,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.wire.Message;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -29,6 +30,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -128,7 +130,11 @@ class MeshTest {
         assertThat(heard).isEqualTo(new Message.AskEpochs(0));
         assertThat(zero.heard).isEmpty();
         one.send(0, new Message.Echo(1));
-        one.send(0, new Message.Epochs(List.of(change)));
+        byte[] answer = new Encoder().list(List.of(change), EpochChange::encode).toBytes();
+        one.send(0, new Message.Slice(new Message.AskEpochs(0), 0, false, Arrays.copyOf(answer, 100)));
+        one.send(
+                0,
+                new Message.Slice(new Message.AskEpochs(0), 1, true, Arrays.copyOfRange(answer, 100, answer.length)));
     }
 
     private static EpochChange changeTo(Roster next, Peer... signers) {
@@ -219,28 +225,20 @@ class MeshTest {
         }
     }
 
-    /** Each was asked for a block, and begins the longest that it may. Together they could fill any heap. */
     @Test
-    void peersThatOweAnswersShareOneAllowanceForLongFrames() throws Exception {
-        var two = new Peer(2);
-        zero.start(new Roster(0, List.of(zero.seat, one.seat, two.seat)));
-        int longest = (int) Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
-        try (Socket first = callAs(one, hello());
-                Socket second = callAs(two, hello())) {
-            assertThat(List.of(zero.next(), zero.next())).containsExactlyInAnyOrder("linked 1", "linked 2");
-            zero.send(1, new Message.Fetch(1, 1, 1));
-            zero.send(2, new Message.Fetch(1, 1, 1));
-            for (Socket liar : List.of(first, second)) {
-                var frames = new DataInputStream(liar.getInputStream());
-                frames.skipNBytes(hello().length);
-                while (frames.readInt() == 0) {
-                    // A heartbeat may come before the request.
-                }
-                new DataOutputStream(liar.getOutputStream()).writeInt(longest);
+    void aPeerThatOwesAnAnswerMaySendNoLongerFrameThanAnother() throws Exception {
+        zero.start(both);
+        try (Socket liar = callAsOne(hello())) {
+            assertThat(zero.next()).isEqualTo("linked 1");
+            zero.send(1, new Message.AskBlock(1, true));
+            var frames = new DataInputStream(liar.getInputStream());
+            frames.skipNBytes(hello().length);
+            while (frames.readInt() == 0) {
+                // A heartbeat may come before the request.
             }
-            assertThat(zero.next()).isIn("lost 1", "lost 2");
-            zero.stop();
-            assertThat(zero.mesh.traffic().linksRefused.sum())
+            new DataOutputStream(liar.getOutputStream()).writeInt(Link.MAX_FRAME_BYTES + 1);
+            assertThat(zero.next()).isEqualTo("lost 1");
+            assertThat(zero.mesh.traffic().malformedMessages.sum())
                     .as("not for silence")
                     .isEqualTo(1);
         }

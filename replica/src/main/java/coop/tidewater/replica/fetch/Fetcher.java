@@ -150,6 +150,13 @@ public final class Fetcher<K> {
         return requests.size();
     }
 
+    /** Whether the item would be asked for at once, and overtake none. Those that wait for room get it in no order. */
+    public boolean hasRoomFor(K item) {
+        Predicate<Peer> holders = holdersOf.apply(item);
+        return sources.values().stream().allMatch(source -> source.queued == 0)
+                && peers.seated().stream().anyMatch(holders.and(peer -> hasRoom(peer) && !isSuspect(peer)));
+    }
+
     /** Whether the peer has been asked for something, and is not overdue. */
     public boolean awaits(int peer) {
         return sourceOf(peers.get(peer)).awaited > 0;

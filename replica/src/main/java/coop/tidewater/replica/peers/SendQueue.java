@@ -9,18 +9,23 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that goes to peers goes through here. What a round may be waiting for is sent at once. What helps only a node that
  * is behind waits for the part of the link that the rest leaves, so neither a crowd nor a greedy peer slows this node's gossip.
  */
 public final class SendQueue {
-    /** What can wait. The lanes get equal bytes, so a flood in one does not starve the other. */
+    /** What can wait. The lanes get equal bytes, so a flood in one does not starve the others. */
     public enum Lane {
         OLD_EVENTS,
-        SYNC
+        BLOCKS,
+        CHUNKS,
+        PAGES
     }
 
     private record Waiting(int peer, Message message) {}
@@ -28,6 +33,9 @@ public final class SendQueue {
     private static final class Backlog {
         final Queue<Waiting> messages = new ArrayDeque<>();
         long bytes;
+
+        /** The lane that has sent least goes next. One that was idle has saved nothing up. */
+        long sentBytes;
     }
 
     private final Effects effects;
@@ -36,11 +44,8 @@ public final class SendQueue {
     private final Rate urgentBytes = new Rate();
     private final Rate clientBytes = new Rate();
     private final TokenBucket spareBytes = new TokenBucket();
-    private final Backlog oldEvents = new Backlog();
-    private final Backlog sync = new Backlog();
-
-    /** How much more the old events have had, since both lanes were last waiting. */
-    private long leadBytes;
+    private final List<Backlog> backlogs =
+            Stream.generate(Backlog::new).limit(Lane.values().length).toList();
 
     public SendQueue(Effects effects, Clock clock, LinkEstimate link) {
         this.effects = effects;
@@ -79,7 +84,7 @@ public final class SendQueue {
 
     /** An answer must not reach the peer's next link, where nobody has asked for it. */
     public void disconnected(int peer) {
-        for (Backlog backlog : List.of(oldEvents, sync)) {
+        for (Backlog backlog : backlogs) {
             backlog.messages.removeIf(waiting -> waiting.peer == peer);
             backlog.bytes = backlog.messages.stream()
                     .mapToLong(waiting -> waiting.message.sizeBytes())
@@ -89,8 +94,8 @@ public final class SendQueue {
 
     /** They are of no use to a peer once this node has left their epoch: it needs the blocks. */
     public void dropOldEvents() {
-        oldEvents.messages.clear();
-        oldEvents.bytes = 0;
+        backlog(Lane.OLD_EVENTS).messages.clear();
+        backlog(Lane.OLD_EVENTS).bytes = 0;
     }
 
     public double clientShare() {
@@ -112,30 +117,35 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
-        while (!oldEvents.messages.isEmpty() || !sync.messages.isEmpty()) {
+        for (Backlog next = nextLane(); next != null; next = nextLane()) {
             double perSecond = spareBytesPerSecond();
             double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);
             if (balance < 0) {
                 return clock.nowMillis() + 1 + (long) (-balance * 1000 / perSecond);
             }
-            boolean areBothWaiting = !oldEvents.messages.isEmpty() && !sync.messages.isEmpty();
-            boolean isOldEvent = areBothWaiting ? leadBytes <= 0 : sync.messages.isEmpty();
-            long bytes = sendNext(isOldEvent ? oldEvents : sync);
-            leadBytes = !areBothWaiting ? 0 : leadBytes + (isOldEvent ? bytes : -bytes);
+            sendNext(next);
         }
         return Long.MAX_VALUE;
     }
 
-    private long sendNext(Backlog backlog) {
+    private @Nullable Backlog nextLane() {
+        return backlogs.stream()
+                .filter(backlog -> backlog.bytes > 0)
+                .min(Comparator.comparingLong(backlog -> backlog.sentBytes))
+                .orElse(null);
+    }
+
+    private void sendNext(Backlog backlog) {
+        backlogs.forEach(other -> other.sentBytes = Math.max(other.sentBytes, backlog.sentBytes));
         Waiting next = backlog.messages.remove();
         long bytes = next.message.sizeBytes();
         backlog.bytes -= bytes;
+        backlog.sentBytes += bytes;
         spareBytes.spend(bytes);
         effects.send(next.peer, next.message);
-        return bytes;
     }
 
     private Backlog backlog(Lane lane) {
-        return lane == Lane.SYNC ? sync : oldEvents;
+        return backlogs.get(lane.ordinal());
     }
 }

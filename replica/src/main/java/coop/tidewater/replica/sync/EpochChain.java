@@ -1,18 +1,12 @@
 package coop.tidewater.replica.sync;
 
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
-
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.Certifier;
-import coop.tidewater.replica.fetch.Fetcher;
-import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Offence;
-import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,64 +17,44 @@ import java.util.stream.Stream;
 final class EpochChain {
 
     private final SignatureChecks signatures;
-    private final Peers peers;
+    private final Downloader downloader;
     private final Certifier certifier;
     private final List<EpochChange> changes = new ArrayList<>();
 
-    /** Its item is the epoch whose end is wanted. */
-    private final Fetcher<Long> fetcher;
-
-    EpochChain(SignatureChecks signatures, Peers peers, Certifier certifier, SendQueue sendQueue, Clock clock) {
-        this.fetcher = new Fetcher<>(
-                new Fetcher.Policy(LATE_MILLIS, 1, 1),
-                epoch -> peer -> peer.epoch() > epoch,
-                (peer, epoch) -> sendQueue.send(peer.id, new Message.AskEpochs(epoch)),
-                peers,
-                clock);
+    EpochChain(SignatureChecks signatures, Downloader downloader, Certifier certifier) {
         this.signatures = signatures;
-        this.peers = peers;
+        this.downloader = downloader;
         this.certifier = certifier;
     }
 
-    /** Whether the roster after this block is known. If not, it is fetched, for as long as this is asked. */
+    /** Whether the roster after this block is known. If not, it is fetched. */
     boolean reaches(BlockHeader block) {
-        long known = newest().epoch();
-        fetcher.cancelIf(epoch -> epoch < known);
-        if (known < block.nextEpoch()) {
-            fetcher.want(known, 0);
-            fetcher.tick();
+        var next = new Message.AskEpochs(newest().epoch());
+        if (next.fromEpoch() < block.nextEpoch()) {
+            downloader.want(next, 0);
         }
-        return known >= block.nextEpoch();
+        return next.fromEpoch() >= block.nextEpoch();
     }
 
-    void receive(int peer, Message.Epochs answer) {
-        if (!fetcher.isOwedAnAnswerBy(peer)) {
-            return;
-        }
-        long asked = newest().epoch();
-        extendBy(peer, answer);
-        if (newest().epoch() > asked) {
-            fetcher.received(asked, peer);
-        } else {
-            fetcher.refused(asked, peer);
-        }
+    void sweep() {
+        downloader.cancelIf(request -> request instanceof Message.AskEpochs(long from) && from < newest().epoch());
     }
 
-    private void extendBy(int peer, Message.Epochs answer) {
-        for (EpochChange change : answer.changes()) {
+    /** An answer that adds nothing is no better than a forged one, unless another peer's has overtaken it. */
+    void receive(int peer, long fromEpoch, List<EpochChange> answer) {
+        for (EpochChange change : answer) {
             Roster ending = newest();
-            if (change.next().epoch() != ending.epoch() + 1) {
-                continue;
-            }
-            if (!change.lastBlock()
+            if (change.next().epoch() == ending.epoch() + 1
+                    && change.lastBlock()
                             .header()
                             .nextRoster()
                             .equals(Optional.of(change.next().hash()))
-                    || !signatures.isCertified(change.lastBlock(), ending)) {
-                peers.reputation().report(peer, Offence.FORGED_ANSWER);
-                return;
+                    && signatures.isCertified(change.lastBlock(), ending)) {
+                changes.add(change);
             }
-            changes.add(change);
+        }
+        if (newest().epoch() <= fromEpoch) {
+            downloader.report(peer, Offence.FORGED_ANSWER);
         }
     }
 

@@ -1,14 +1,16 @@
 package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.PAGE_PATIENCE_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.certify.Certifier;
-import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.ReplicaSettings;
@@ -16,8 +18,12 @@ import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +40,14 @@ public final class SnapshotSync {
     private final Effects effects;
     private final Counters counters;
     private final Certifier certifier;
-    private final Offers offers;
+    private final SendQueue sendQueue;
+    private final ChunkFetcher chunks;
     private final EpochChain epochChain;
+
+    /** The last word of each peer, for as long as a snapshot is sought. */
+    private final SortedMap<Integer, Message.Offer> offers = new TreeMap<>();
+
+    private long seekingMillis;
     private @Nullable BlockHeader target;
 
     /** How far behind the last restoration left this node, until it has caught up. Another would do no better. */
@@ -53,22 +65,24 @@ public final class SnapshotSync {
             Certifier certifier,
             SignatureChecks signatures,
             SendQueue sendQueue,
-            Clock clock) {
+            Downloader downloader,
+            ChunkFetcher chunks) {
         this.settings = settings;
         this.peers = peers;
         this.effects = effects;
         this.counters = counters;
         this.certifier = certifier;
-        this.offers = new Offers(peers, sendQueue, clock);
-        this.epochChain = new EpochChain(signatures, peers, certifier, sendQueue, clock);
+        this.sendQueue = sendQueue;
+        this.chunks = chunks;
+        this.epochChain = new EpochChain(signatures, downloader, certifier);
     }
 
-    public void receive(int peer, Message.Offer offer) {
-        offers.receive(peer, offer);
+    public void receiveOffer(int peer, byte[] answer) {
+        offers.put(peer, Decoder.whole(answer, Message.Offer::decode));
     }
 
-    public void receive(int peer, Message.Epochs epochs) {
-        epochChain.receive(peer, epochs);
+    public void receiveEpochs(int peer, long fromEpoch, byte[] answer) {
+        epochChain.receive(peer, fromEpoch, Decoder.whole(answer, Message.AskEpochs::decodeAnswer));
     }
 
     public void sweep() {
@@ -76,19 +90,37 @@ public final class SnapshotSync {
         stuckMillis = lagBlocks > 0 && stuckHeight == certifier.certified().height() ? stuckMillis + SWEEP_MILLIS : 0;
         stuckHeight = certifier.certified().height();
         restoredLagBlocks = lagBlocks > CURRENT_LAG_BLOCKS ? restoredLagBlocks : 0;
-        if (certifier.isSuspended() || isStuck() || lagBlocks > CURRENT_LAG_BLOCKS) {
-            offers.refresh();
-            List<Anchor> words = offers.newestShared(certifier.roster());
-            if (!words.isEmpty()
-                    && isWorthIt(words.getFirst().header())
-                    && epochChain.reaches(words.getFirst().header())) {
-                words.stream()
-                        .distinct()
-                        .filter(epochChain::certifies)
-                        .findFirst()
-                        .ifPresent(this::begin);
-            }
+        epochChain.sweep();
+        boolean isSeeking = certifier.isSuspended() || isStuck() || lagBlocks > CURRENT_LAG_BLOCKS;
+        offers.keySet().removeIf(peer -> !isSeeking || !peers.seated().contains(peers.get(peer)));
+        seekingMillis = isSeeking ? seekingMillis + SWEEP_MILLIS : 0;
+        if (seekingMillis % SLOW_MILLIS == SWEEP_MILLIS) {
+            sendQueue.broadcast(peers.seatedIds(), new Message.AskOffer());
         }
+        newestShared()
+                .filter(words -> isWorthIt(words.getFirst().header())
+                        && epochChain.reaches(words.getFirst().header()))
+                .flatMap(words ->
+                        words.stream().distinct().filter(epochChain::certifies).findFirst())
+                .ifPresent(this::begin);
+    }
+
+    /** Each peer's word for the newest block that more peers offer than can be lying. */
+    private Optional<List<Anchor>> newestShared() {
+        return offers.values().stream()
+                .flatMap(offer -> offer.newest().stream())
+                .collect(Collectors.groupingBy(Anchor::header))
+                .values()
+                .stream()
+                .filter(same -> same.size() > certifier.roster().tolerated())
+                .max(Comparator.comparingLong(same -> same.getFirst().header().height()));
+    }
+
+    private boolean isStillShared(BlockHeader snapshot) {
+        return offers.values().stream()
+                        .filter(offer -> offer.oldestHeight() <= snapshot.height())
+                        .count()
+                > certifier.roster().tolerated();
     }
 
     private boolean isStuck() {
@@ -99,10 +131,14 @@ public final class SnapshotSync {
         BlockHeader own = certifier.certified();
         if (target != null) {
             // Chasing the newest would never end at the peak, when every piece changes between two snapshots.
-            return snapshot.height() > target.height() && !offers.isStillShared(target, certifier.roster());
+            return snapshot.height() > target.height() && !isStillShared(target);
         }
         if (certifier.isSuspended()) {
             return snapshot.height() >= own.height();
+        }
+        if (chunks.isHoldingUpBlocks() && stuckMillis < PAGE_PATIENCE_MILLIS) {
+            // The next snapshot may well have changed that page again, and so would each one after it.
+            return false;
         }
         long gainBlocks = snapshot.height() - own.height();
         return isStuck()

@@ -1,32 +1,56 @@
 package coop.tidewater.replica.sync;
 
-import static coop.tidewater.replica.Tuning.CHUNKS_PER_PEER;
+import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
-import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
-/** Answers the peers that are catching up. They take turns, and the next answer is read only when the last has left. */
+/** Answers the peers that are catching up. */
 public final class SyncServer {
-    private record Waiting(Message.Request request, long sinceMillis) {}
+    /** The peers take turns in it, and the next answer is read only when the last has nearly left. */
+    private final class Line {
+        /** Each peer's requests, with when each was last made. One stays while it is answered, so a repeat adds nothing. */
+        final SequencedMap<Integer, Map<Message.Request, Long>> turns = new LinkedHashMap<>();
 
-    private record Answering(int peer, Message.Request request) {}
+        final Lane lane;
+        boolean isReading;
+        Runnable endTurn = () -> {};
+
+        Line(Lane lane) {
+            this.lane = lane;
+        }
+
+        void tick() {
+            if (isReading || turns.isEmpty() || sendQueue.waitingBytes(lane) >= Message.Slice.MAX_BYTES) {
+                return;
+            }
+            endTurn.run();
+            turns.values().removeIf(Map::isEmpty);
+            Map.Entry<Integer, Map<Message.Request, Long>> turn = turns.firstEntry();
+            if (turn != null) {
+                turns.putLast(turn.getKey(), turn.getValue());
+                Message.Request oldest = turn.getValue().keySet().iterator().next();
+                endTurn = () -> turn.getValue().remove(oldest);
+                isReading = true;
+                effects.serve(turn.getKey(), oldest);
+            }
+        }
+    }
 
     private final Effects effects;
     private final Clock clock;
     private final SendQueue sendQueue;
-    private final SequencedMap<Integer, Queue<Waiting>> turns = new LinkedHashMap<>();
-    private boolean isReading;
-    private @Nullable Answering answering;
+    private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
 
     public SyncServer(Effects effects, SendQueue sendQueue, Clock clock) {
         this.clock = clock;
@@ -34,55 +58,38 @@ public final class SyncServer {
         this.sendQueue = sendQueue;
     }
 
-    /**
-     * A peer that is kept waiting asks again, and asks others. Behind a thin link it would be sent ever more that it no longer
-     * needs. So a request replaces its repeats and all that the peer has given up on. More than an honest peer asks at once is dropped.
-     */
-    public void receive(int peer, Message.Request request) {
-        if (new Answering(peer, request).equals(answering)) {
-            return;
+    /** A page of posts may take seconds. A peer whose blocks or snapshot waited behind one would only fall further behind. */
+    static Lane laneOf(Message.Request request) {
+        if (request instanceof Message.AskPiece(PieceId id)) {
+            return id.kind() == PieceId.Kind.POSTS ? Lane.PAGES : Lane.CHUNKS;
         }
-        Queue<Waiting> waiting = turns.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-        waiting.removeIf(
-                older -> older.request.equals(request) || clock.nowMillis() - older.sinceMillis > STALL_MILLIS);
-        if (waiting.size() < 2 * CHUNKS_PER_PEER) {
-            waiting.add(new Waiting(request, clock.nowMillis()));
+        return Lane.BLOCKS;
+    }
+
+    private Line lineOf(Message.Request request) {
+        return lines.computeIfAbsent(laneOf(request), Line::new);
+    }
+
+    /** Behind a thin link a peer would be sent ever more that it has since had from others, so what it has given up on is dropped. */
+    public void receive(int peer, Message.Request request) {
+        Map<Message.Request, Long> waiting = lineOf(request).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
+        waiting.values().removeIf(askedMillis -> clock.nowMillis() - askedMillis > STALL_MILLIS);
+        if (waiting.size() < 2 * DOWNLOADS_PER_PEER) {
+            waiting.put(request, clock.nowMillis());
         }
     }
 
     public void disconnected(int peer) {
-        turns.remove(peer);
-        answering = answering != null && answering.peer == peer ? null : answering;
+        lines.values().forEach(line -> line.turns.remove(peer));
     }
 
-    public void served(int peer, Message.Answer answer) {
-        isReading = false;
-        Slices.of(answer).forEach(part -> sendQueue.sendLater(Lane.SYNC, peer, part));
+    public void served(int peer, List<Message.Slice> answer) {
+        Line line = lineOf(answer.getFirst().request());
+        line.isReading = false;
+        answer.forEach(slice -> sendQueue.sendLater(line.lane, peer, slice));
     }
 
     public void tick() {
-        if (isReading || sendQueue.waitingBytes(Lane.SYNC) > 0) {
-            return;
-        }
-        answering = null;
-        if (!turns.isEmpty()) {
-            Map.Entry<Integer, Queue<Waiting>> turn = turns.pollFirstEntry();
-            isReading = true;
-            answering = new Answering(turn.getKey(), takeMostPressing(turn.getValue()));
-            effects.serve(answering.peer, answering.request);
-            if (!turn.getValue().isEmpty()) {
-                turns.putLast(turn.getKey(), turn.getValue());
-            }
-        }
-    }
-
-    /** Chunks go last: a peer whose blocks waited behind them would take itself for stuck, and begin another snapshot. */
-    private static Message.Request takeMostPressing(Queue<Waiting> waiting) {
-        Waiting next = waiting.stream()
-                .filter(other -> !(other.request instanceof Message.AskPiece))
-                .findFirst()
-                .orElse(waiting.element());
-        waiting.remove(next);
-        return next.request;
+        lines.values().forEach(Line::tick);
     }
 }

@@ -15,9 +15,11 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** All that one node says to another. Events travel as {@link CompactEvent}s. None of it is a vote. */
 public sealed interface Message
@@ -32,8 +34,7 @@ public sealed interface Message
                 Message.Share,
                 Message.Certified,
                 Message.Slice,
-                Message.Request,
-                Message.Answer {
+                Message.Request {
     /** What a message takes on the wire beside its bulk, with the headers of TLS and TCP. */
     int PACKET_BYTES = 200;
 
@@ -45,17 +46,13 @@ public sealed interface Message
     int FORWARD_BATCH = 6;
     int DECLINED = 7;
     int SHARE = 8;
-    int FETCH = 9;
-    int BLOCKS = 10;
+    int ASK_BLOCK = 9;
     int VOUCH = 11;
     int FORK_ALERT = 12;
     int CERTIFIED = 13;
     int ASK_OFFER = 20;
-    int OFFER = 21;
     int ASK_EPOCHS = 22;
-    int EPOCHS = 23;
     int ASK_PIECE = 24;
-    int PIECE = 25;
     int SLICE = 26;
 
     /** Writes the kind, then the fields. */
@@ -67,7 +64,8 @@ public sealed interface Message
     }
 
     static Message decode(Decoder in, Hash network) {
-        return switch (in.octet()) {
+        int kind = in.octet();
+        return switch (kind) {
             case BARE_EVENT -> CompactEvent.decode(in, network, false);
             case WHOLE_EVENT -> CompactEvent.decode(in, network, true);
             case VOUCH -> Vouch.decode(in);
@@ -80,17 +78,13 @@ public sealed interface Message
             case DECLINED -> new Declined(in.varint());
             case SHARE -> new Share(in.varint(), in.varint(), BlsSignature.decode(in));
             case CERTIFIED -> new Certified(CertifiedHeader.decode(in));
-            case FETCH -> new Fetch(in.varint(), in.varint(), in.varint(Blocks.MAX_BLOCKS));
-            case BLOCKS -> new Blocks(in.list(Blocks.MAX_BLOCKS, Block::decode));
-
-            case SLICE -> new Slice(in.varint(), in.bytes(Slice.MAX_BYTES));
-            case ASK_OFFER -> new AskOffer();
-            case OFFER -> new Offer(in.list(Offer.MAX_SNAPSHOTS, Anchor::decode), in.varint());
-            case ASK_EPOCHS -> new AskEpochs(in.varint());
-            case EPOCHS -> new Epochs(in.list(Epochs.MAX_CHANGES, EpochChange::decode));
-            case ASK_PIECE -> new AskPiece(PieceId.decode(in));
-            case PIECE -> new Piece(PieceId.decode(in), in.bytes(Integer.MAX_VALUE));
-            default -> throw new MalformedException("unknown kind of message");
+            case SLICE ->
+                new Slice(
+                        Request.decode(in.octet(), in),
+                        in.varint(Integer.MAX_VALUE),
+                        in.flag(),
+                        in.bytes(Slice.MAX_BYTES));
+            default -> Request.decode(kind, in);
         };
     }
 
@@ -212,53 +206,46 @@ public sealed interface Message
         }
     }
 
-    /** A question about the ledger, from a node that is catching up. It gets one answer, even if that is empty, unless a later one replaces it. */
+    /** A question about the ledger, from a node that is catching up. Its answer has no bytes if the peer does not hold the thing. */
     sealed interface Request extends Message {
         /** It reads the disk, so the replica leaves this to {@code Effects.serve}. */
-        Answer answerFrom(Donor ledger);
-    }
+        byte[] answerFrom(Donor ledger);
 
-    sealed interface Answer extends Message {}
-
-    /** Asks for certified blocks. Those below {@code bodiesFromHeight} come with an empty body. */
-    record Fetch(long fromHeight, long bodiesFromHeight, int count) implements Request {
-        @Override
-        public Blocks answerFrom(Donor ledger) {
-            return new Blocks(ledger.blocks(fromHeight, count, Blocks.TARGET_BYTES).stream()
-                    .map(block -> block.header().height() < bodiesFromHeight
-                            ? new Block(block.certified(), new byte[0])
-                            : block)
-                    .toList());
-        }
-
-        @Override
-        public void encode(Encoder out) {
-            out.octet(FETCH).varint(fromHeight).varint(bodiesFromHeight).varint(count);
+        private static Request decode(int kind, Decoder in) {
+            return switch (kind) {
+                case ASK_BLOCK -> new AskBlock(in.varint(), in.flag());
+                case ASK_OFFER -> new AskOffer();
+                case ASK_EPOCHS -> new AskEpochs(in.varint());
+                case ASK_PIECE -> new AskPiece(PieceId.decode(in));
+                default -> throw new MalformedException("unknown kind of message");
+            };
         }
     }
 
-    /** Consecutive blocks in answer to a {@link Fetch}: as many as fit the limits, and at least one if there is one. */
-    record Blocks(List<Block> blocks) implements Answer {
-        public static final int MAX_BLOCKS = 128;
-        public static final int TARGET_BYTES = 1 << 20;
-
-        @Override
-        public long sizeBytes() {
-            return PACKET_BYTES
-                    + blocks.stream()
-                            .mapToLong(block -> PACKET_BYTES + block.body().length)
-                            .sum();
-        }
-
-        @Override
-        public void encode(Encoder out) {
-            out.octet(BLOCKS).list(blocks, Block::encode);
-        }
-    }
-
-    /** The next part of the body of a block, ahead of the {@link Blocks} that holds its header. */
-    record Slice(long height, byte[] bytes) implements Message {
+    /**
+     * A part of the answer to a request. At the peak one block takes a tenth of a second to upload. Sent whole, it would hold
+     * up its sender's next event for that long, and with it a network that has no node to spare.
+     */
+    record Slice(Request request, int number, boolean isLast, byte[] bytes) implements Message {
         public static final int MAX_BYTES = 64 << 10;
+
+        public static List<Slice> of(Request request, byte[] answer) {
+            int count = Math.max(1, Math.ceilDiv(answer.length, MAX_BYTES));
+            return IntStream.range(0, count)
+                    .mapToObj(i -> new Slice(
+                            request,
+                            i,
+                            i == count - 1,
+                            Arrays.copyOfRange(answer, i * MAX_BYTES, Math.min(answer.length, (i + 1) * MAX_BYTES))))
+                    .toList();
+        }
+
+        public static byte[] join(List<Slice> slices) {
+            var answer = ByteBuffer.allocate(
+                    slices.stream().mapToInt(slice -> slice.bytes.length).sum());
+            slices.forEach(slice -> answer.put(slice.bytes));
+            return answer.array();
+        }
 
         @Override
         public long sizeBytes() {
@@ -267,17 +254,35 @@ public sealed interface Message
 
         @Override
         public void encode(Encoder out) {
-            out.octet(SLICE).varint(height).bytes(bytes);
+            request.encode(out.octet(SLICE));
+            out.varint(number).flag(isLast).bytes(bytes);
+        }
+    }
+
+    /** Asks for a certified {@link Block}. A node that has made the block itself needs only the certificate. */
+    record AskBlock(long height, boolean withBody) implements Request {
+        @Override
+        public byte[] answerFrom(Donor ledger) {
+            var out = new Encoder();
+            for (Block block : ledger.blocks(height, 1, Block.MAX_BODY_BYTES)) {
+                (withBody ? block : new Block(block.certified(), new byte[0])).encode(out);
+            }
+            return out.toBytes();
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(ASK_BLOCK).varint(height).flag(withBody);
         }
     }
 
     record AskOffer() implements Request {
         @Override
-        public Offer answerFrom(Donor ledger) {
+        public byte[] answerFrom(Donor ledger) {
             List<Anchor> held = ledger.snapshots();
-            return new Offer(
-                    held.stream().limit(Offer.MAX_SNAPSHOTS).toList(),
-                    held.isEmpty() ? Long.MAX_VALUE : held.getLast().header().height());
+            long oldestHeight =
+                    held.isEmpty() ? Long.MAX_VALUE : held.getLast().header().height();
+            return new Offer(held.stream().limit(Offer.MAX_SNAPSHOTS).toList(), oldestHeight).bytes();
         }
 
         @Override
@@ -286,25 +291,40 @@ public sealed interface Message
         }
     }
 
-    /** The newest snapshots that the sender serves, and the height of the oldest that it still does. */
-    record Offer(List<Anchor> newest, long oldestHeight) implements Answer {
+    /** The newest snapshots that a peer serves, and the height of the oldest that it still does. It fits in one slice. */
+    record Offer(List<Anchor> newest, long oldestHeight) {
         static final int MAX_SNAPSHOTS = 3;
 
-        @Override
-        public long sizeBytes() {
-            return PACKET_BYTES + (long) newest.size() * PACKET_BYTES;
+        public static Offer decode(Decoder in) {
+            List<Anchor> newest = in.list(MAX_SNAPSHOTS, Anchor::decode);
+            MalformedException.require(
+                    newest.stream().map(Anchor::header).distinct().count() == newest.size(),
+                    "a snapshot is offered twice");
+            return new Offer(newest, in.varint());
         }
 
-        @Override
-        public void encode(Encoder out) {
-            out.octet(OFFER).list(newest, Anchor::encode).varint(oldestHeight);
+        public byte[] bytes() {
+            return new Encoder()
+                    .list(newest, Anchor::encode)
+                    .varint(oldestHeight)
+                    .toBytes();
         }
     }
 
+    /** Asks for the next few changes of roster. */
     record AskEpochs(long fromEpoch) implements Request {
+        private static final int MAX_CHANGES = 8;
+
+        public static List<EpochChange> decodeAnswer(Decoder in) {
+            return in.list(MAX_CHANGES, EpochChange::decode);
+        }
+
         @Override
-        public Epochs answerFrom(Donor ledger) {
-            return new Epochs(ledger.epochChanges(fromEpoch, Epochs.MAX_CHANGES));
+        public byte[] answerFrom(Donor ledger) {
+            List<EpochChange> changes = ledger.epochChanges(fromEpoch, MAX_CHANGES);
+            return changes.isEmpty()
+                    ? new byte[0]
+                    : new Encoder().list(changes, EpochChange::encode).toBytes();
         }
 
         @Override
@@ -313,46 +333,16 @@ public sealed interface Message
         }
     }
 
-    record Epochs(List<EpochChange> changes) implements Answer {
-        static final int MAX_CHANGES = 8;
-
-        @Override
-        public long sizeBytes() {
-            return PACKET_BYTES
-                    + changes.stream()
-                            .mapToLong(change -> (long) change.next().size() * PACKET_BYTES)
-                            .sum();
-        }
-
-        @Override
-        public void encode(Encoder out) {
-            out.octet(EPOCHS).list(changes, EpochChange::encode);
-        }
-    }
-
+    /** Asks for a chunk of a snapshot. */
     record AskPiece(PieceId id) implements Request {
         @Override
-        public Piece answerFrom(Donor ledger) {
-            return new Piece(id, ledger.piece(id).orElse(new byte[0]));
+        public byte[] answerFrom(Donor ledger) {
+            return ledger.piece(id).orElse(new byte[0]);
         }
 
         @Override
         public void encode(Encoder out) {
             id.encode(out.octet(ASK_PIECE));
-        }
-    }
-
-    /** A piece of a snapshot, or no bytes if the sender does not hold it. */
-    record Piece(PieceId id, byte[] bytes) implements Answer {
-        @Override
-        public long sizeBytes() {
-            return (long) PACKET_BYTES + bytes.length;
-        }
-
-        @Override
-        public void encode(Encoder out) {
-            id.encode(out.octet(PIECE));
-            out.bytes(bytes);
         }
     }
 }

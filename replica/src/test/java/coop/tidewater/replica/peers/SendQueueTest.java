@@ -10,15 +10,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SendQueueTest {
-    private static final Message LONG = new Message.Slice(1, new byte[Message.Slice.MAX_BYTES]);
-    private static final Message SHORT = new Message.Slice(1, new byte[1_000]);
+    private static final Message LONG =
+            new Message.Slice(new Message.AskOffer(), 0, false, new byte[Message.Slice.MAX_BYTES]);
+    private static final Message SHORT = new Message.Slice(new Message.AskOffer(), 0, false, new byte[1_000]);
 
     private final TestNode node = new TestNode(4);
     private final SendQueue queue = node.sendQueue;
 
     @Test
     void whatIsUrgentGoesAheadOfWhatCanWait() {
-        IntStream.range(0, 100).forEach(_ -> queue.sendLater(Lane.SYNC, 1, LONG));
+        IntStream.range(0, 100).forEach(_ -> queue.sendLater(Lane.BLOCKS, 1, LONG));
         queue.tick();
         queue.send(2, SHORT);
 
@@ -27,7 +28,7 @@ class SendQueueTest {
 
     @Test
     void theLanesShareWhatIsSpareByBytes() {
-        IntStream.range(0, 1_000).forEach(_ -> queue.sendLater(Lane.SYNC, 1, LONG));
+        IntStream.range(0, 1_000).forEach(_ -> queue.sendLater(Lane.BLOCKS, 1, LONG));
         IntStream.range(0, 50_000).forEach(_ -> queue.sendLater(Lane.OLD_EVENTS, 2, SHORT));
         while (node.nowMillis() < 1_000) {
             node.pass(queue.tick() - node.nowMillis());

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Durability;
@@ -18,13 +19,11 @@ import coop.tidewater.replica.wire.Message;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A node is 600 blocks behind. Its one lying peer is asked too, and fills the room for blocks that cannot be checked yet. */
+/** A node is 600 blocks behind. The first peer that it asks is a liar, and fills the room for blocks that cannot be checked yet. */
 class BlockSyncTest {
-    private static final int LIAR = 1;
     private static final long NEWEST = 600;
     private static final int ROUND_TRIP_MILLIS = 100;
     private static final byte[] BODY = new byte[200 << 10];
@@ -42,46 +41,55 @@ class BlockSyncTest {
             node.counters,
             block(0, BODY).header(),
             node.roster);
+    private final Downloader downloader = new Downloader(node.peers, node.sendQueue, node, 1 << 30);
     private final BlockSync sync = new BlockSync(
             certifier,
             ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD),
             node.peers,
-            node.sendQueue,
+            downloader,
             node,
             node.counters);
 
     @Test
     void junkFarAheadDoesNotSlowItDown() {
-        assertThat(roundTripsToCatchUp(fetch -> List.of(block(fetch.fromHeight(), BODY), block(NEWEST, JUNK))))
-                .isLessThan(75);
+        assertThat(roundTripsToCatchUp(new Message.AskBlock(NEWEST, true))).isLessThan(75);
     }
 
-    /** A stretch is two of these blocks, and three peers may be asked for two stretches each. So it takes 50 at least. */
-    private int roundTripsToCatchUp(Function<Message.Fetch, List<Block>> lie) {
+    /** The link carries eleven of these blocks in a round trip, so it takes 55 at least. */
+    private int roundTripsToCatchUp(Message.AskBlock unasked) {
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, NEWEST, 0));
+        boolean hasLied = false;
         int trips = 0;
         for (; certifier.certified().height() < NEWEST; trips++) {
             sync.sweep();
             sync.tick();
+            downloader.tick();
             node.pass(ROUND_TRIP_MILLIS);
             List<TestNode.Sent> asked = List.copyOf(node.sent);
             node.sent.clear();
             for (TestNode.Sent sent : asked) {
-                var fetch = (Message.Fetch) sent.message();
-                sync.receive(
-                        sent.peer(), new Message.Blocks(sent.peer() == LIAR ? lie.apply(fetch) : honestAnswer(fetch)));
+                if (!hasLied) {
+                    hasLied = true;
+                    answer(sent.peer(), unasked, JUNK);
+                } else {
+                    answer(sent.peer(), (Message.AskBlock) sent.message(), BODY);
+                }
             }
+            sync.tick();
             LongStream.range(certifier.certified().height() + 1, certifier.nextHeight())
                     .forEach(height -> certifier.applied(block(height, BODY).header(), node.roster));
             certifier.tick();
         }
+        assertThat(hasLied).isTrue();
         return trips;
     }
 
-    private static List<Block> honestAnswer(Message.Fetch fetch) {
-        return LongStream.range(fetch.fromHeight(), Math.min(NEWEST + 1, fetch.fromHeight() + fetch.count()))
-                .mapToObj(height -> block(height, BODY))
-                .toList();
+    private void answer(int peer, Message.AskBlock request, byte[] body) {
+        var out = new Encoder();
+        block(request.height(), body).encode(out);
+        for (Message.Slice slice : Message.Slice.of(request, out.toBytes())) {
+            downloader.receive(peer, slice).ifPresent(bytes -> sync.receive(peer, request.height(), bytes));
+        }
     }
 
     private static Block block(long height, byte[] body) {

@@ -2,17 +2,11 @@ package coop.tidewater.replica.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.Certificate;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.replica.wire.Message;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,12 +15,12 @@ import org.junit.jupiter.api.Test;
 /** Liars that were once asked for blocks send slices of junk, while an honest peer sends a block of the peak's size. */
 class SlicesTest {
     private static final int HONEST = 0;
-    private static final long HEIGHT = 7;
+    private static final Message.Request REQUEST = new Message.AskBlock(7, true);
     private static final int MEBIBYTE = 1 << 20;
 
     private final Set<Integer> awaited = new HashSet<>(Set.of(HONEST));
-    private final Slices slices = new Slices(awaited::contains);
-    private final Block block = blockOf(2 * MEBIBYTE);
+    private final Slices slices = new Slices(64 * MEBIBYTE, awaited::contains);
+    private final int[] sentByPeer = new int[100];
 
     @Test
     void manyLiarsThatNeverEndTheirAnswersCannotCrowdOutAnHonestOne() {
@@ -44,50 +38,50 @@ class SlicesTest {
     }
 
     @Test
-    void moreIsNeverJoinedThanAnHonestPeerWouldSlice() {
-        sendJunk(1, 17 * MEBIBYTE);
+    void anAnswerThatOutgrowsTheRoomEndsAsARefusal() {
+        sendJunk(1, 65 * MEBIBYTE);
 
-        assertThat(endAnswerOf(1).length).isLessThanOrEqualTo(16 * MEBIBYTE);
+        assertThat(endAnswerOf(1)).isEmpty();
     }
 
     @Test
-    void emptySlicesOfEverMoreBlocksAreNotKept() {
-        sendJunk(1, MEBIBYTE);
-        for (int other = 1; other <= Message.Blocks.MAX_BLOCKS; other++) {
-            slices.keep(1, new Message.Slice(HEIGHT + other, new byte[0]));
+    void emptySlicesFillTheRoomLikeOthers() {
+        slices.join(1, new Message.Slice(REQUEST, sentByPeer[1]++, false, new byte[1]));
+        while (sentByPeer[1] * Message.Slice.MAX_BYTES <= 64 * MEBIBYTE) {
+            slices.join(1, new Message.Slice(REQUEST, sentByPeer[1]++, false, new byte[0]));
         }
 
         assertThat(endAnswerOf(1)).isEmpty();
     }
 
+    @Test
+    void anAnswerThatNeverEndedDoesNotSpoilTheNext() {
+        sendJunk(HONEST, MEBIBYTE);
+
+        assertArrivesWhole(() -> {});
+    }
+
     private void assertArrivesWhole(Runnable betweenSlices) {
-        for (Message message : Slices.of(new Message.Blocks(List.of(block)))) {
-            if (message instanceof Message.Slice slice) {
-                slices.keep(HONEST, slice);
-                betweenSlices.run();
-            }
+        var answer = new byte[2 * MEBIBYTE + 1];
+        new Random(1).nextBytes(answer);
+        var joined = new ArrayList<Hash>();
+        for (Message.Slice slice : Message.Slice.of(REQUEST, answer)) {
+            slices.join(HONEST, slice).map(Hash::of).ifPresent(joined::add);
+            betweenSlices.run();
         }
-        assertThat(Hash.of(endAnswerOf(HONEST))).isEqualTo(Hash.of(block.body()));
+        assertThat(joined).containsExactly(Hash.of(answer));
     }
 
     private void sendJunk(int liar, int bytes) {
-        var junk = new Message.Slice(HEIGHT, new byte[Message.Slice.MAX_BYTES]);
-        for (int sent = 0; sent < bytes; sent += Message.Slice.MAX_BYTES) {
-            slices.keep(liar, junk);
+        var junk = new byte[Message.Slice.MAX_BYTES];
+        for (int sent = 0; sent < bytes; sent += junk.length) {
+            assertThat(slices.join(liar, new Message.Slice(REQUEST, sentByPeer[liar]++, false, junk)))
+                    .isEmpty();
         }
     }
 
     private byte[] endAnswerOf(int peer) {
-        var ending = new Message.Blocks(List.of(new Block(block.certified(), new byte[0])));
-        return slices.join(peer, ending).blocks().getFirst().body();
-    }
-
-    private static Block blockOf(int bodyBytes) {
-        var body = new byte[bodyBytes];
-        new Random(1).nextBytes(body);
-        Hash none = Hash.ZERO;
-        var header = new BlockHeader(HEIGHT, 0, 0, 0, 0, 0, none, none, none, none, none, Optional.empty());
-        var unsigned = new Certificate(new BitSet(), BlsSignature.of(new byte[BlsSignature.BYTES]));
-        return new Block(new CertifiedHeader(header, unsigned), body);
+        return slices.join(peer, new Message.Slice(REQUEST, sentByPeer[peer], true, new byte[1]))
+                .orElseThrow();
     }
 }

@@ -20,7 +20,7 @@ class SyncServerTest {
     private final Effects disk = (Effects) Proxy.newProxyInstance(
             Effects.class.getClassLoader(),
             new Class<?>[] {Effects.class},
-            (_, _, arguments) -> heightsRead.add(((Message.Fetch) arguments[1]).fromHeight()));
+            (_, _, arguments) -> heightsRead.add(((Message.AskBlock) arguments[1]).height()));
     private final SyncServer server = new SyncServer(disk, node.sendQueue, node);
 
     @Test
@@ -54,14 +54,14 @@ class SyncServerTest {
 
     private void ask(int... heights) {
         for (int height : heights) {
-            server.receive(PEER, new Message.Fetch(height, height, 1));
+            server.receive(PEER, new Message.AskBlock(height, true));
             server.tick();
         }
     }
 
     private void answerAll() {
         for (int answered = 0; answered < heightsRead.size(); answered++) {
-            server.served(PEER, new Message.Blocks(List.of()));
+            server.served(PEER, Message.Slice.of(new Message.AskBlock(heightsRead.getLast(), true), new byte[0]));
             node.pass(10);
             node.sendQueue.tick();
             server.tick();

@@ -146,7 +146,8 @@ public final class Port {
 
     /** The message has reached this port. */
     void download(SizedMessage sized, LongConsumer comesInAt) {
-        messageBytesIn.computeIfAbsent(sized.sent().getClass(), _ -> new long[1])[0] += sized.sizeBytes();
+        Message kind = sized.sent() instanceof Message.Slice slice ? slice.request() : sized.sent();
+        messageBytesIn.computeIfAbsent(kind.getClass(), _ -> new long[1])[0] += sized.sizeBytes();
         uplink.cross(Tcp.acknowledgementBytes(sized), _ -> {});
         downlink.cross(Tcp.wireBytes(sized), comesInAt);
     }
@@ -201,7 +202,7 @@ public final class Port {
         return downlink;
     }
 
-    /** The bytes of the messages themselves that came in, by kind. */
+    /** The bytes of the messages themselves that came in, by kind. An answer counts with its request. */
     public Map<String, Long> messageBytesIn() {
         var byKind = new TreeMap<String, Long>();
         messageBytesIn.forEach((kind, bytes) -> byKind.put(kind.getSimpleName(), bytes[0]));

@@ -1,9 +1,10 @@
-package coop.tidewater.replica.host;
+package coop.tidewater.node;
 
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.host.Clock;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;

@@ -1,0 +1,167 @@
+package coop.tidewater.replica.sync;
+
+import static coop.tidewater.replica.Tuning.BURST_MILLIS;
+import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
+import static coop.tidewater.replica.Tuning.CANDIDATES;
+import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
+import static coop.tidewater.replica.Tuning.DOWNLOADS_UNDER_WAY;
+import static coop.tidewater.replica.Tuning.DOWNLOAD_BYTES_UNDER_WAY;
+import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
+
+import coop.tidewater.replica.fetch.Fetcher;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peer;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.peers.SendQueue.Lane;
+import coop.tidewater.replica.wire.Message;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Gets blocks, chunks and changes of roster from the peers' ledgers, from many at once: at the peak one peer can spare little
+ * more than the blocks grow by. Together they take only what gossip leaves of this node's link.
+ */
+public final class Downloader {
+    /** What is asked for in one of the peers' lanes. */
+    private final class Line {
+        final Fetcher<Message.Request> fetcher = new Fetcher<>(
+                new Fetcher.Policy(SLOW_MILLIS, 1, DOWNLOADS_PER_PEER),
+                Downloader::holdersOf,
+                (peer, request) -> sendQueue.send(peer.id, request),
+                peers,
+                clock);
+
+        final Slices slices;
+        double usualBytes;
+
+        Line(Lane lane) {
+            slices = new Slices(lane == Lane.BLOCKS ? blockRoomBytes : UNCHECKED_BYTES, fetcher::awaits);
+            usualBytes = lane == Lane.BLOCKS ? DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES : Message.Slice.MAX_BYTES;
+        }
+
+        void answered(int peer, Message.Request request, int bytes) {
+            if (bytes == 0) {
+                fetcher.refused(request, peer);
+            } else {
+                fetcher.received(request, peer);
+                // Junk counts too, but a few honest answers undo it.
+                usualBytes += (Math.min(bytes, DOWNLOAD_BYTES_UNDER_WAY) - usualBytes) / SMOOTHING;
+            }
+        }
+    }
+
+    private final Peers peers;
+    private final SendQueue sendQueue;
+    private final Clock clock;
+    private final long blockRoomBytes;
+    private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
+    private final TokenBucket downlink = new TokenBucket();
+    private boolean isHeldBack;
+
+    /** @param blockRoomBytes for the blocks that are on their way. A longer one cannot be fetched, and is skipped by a snapshot */
+    public Downloader(Peers peers, SendQueue sendQueue, Clock clock, long blockRoomBytes) {
+        this.peers = peers;
+        this.sendQueue = sendQueue;
+        this.clock = clock;
+        this.blockRoomBytes = blockRoomBytes;
+    }
+
+    private static Predicate<Peer> holdersOf(Message.Request request) {
+        return switch (request) {
+            case Message.AskBlock block -> peer -> peer.height() >= block.height();
+            case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
+            case Message.AskPiece _, Message.AskOffer _ -> _ -> true;
+        };
+    }
+
+    private Line lineOf(Message.Request request) {
+        return lines.computeIfAbsent(SyncServer.laneOf(request), Line::new);
+    }
+
+    /** Asks until it is answered or cancelled, however busy the link is. */
+    void want(Message.Request request, long delayMillis) {
+        Line line = lineOf(request);
+        if (!line.fetcher.wants(request)) {
+            line.fetcher.want(request, delayMillis);
+            line.fetcher.tick();
+            yieldTo((long) line.usualBytes);
+        }
+    }
+
+    /** The same if there is room for it. However busy the link, there is for two, and for as many as fit in a slice. */
+    boolean wantIfRoom(Message.Request request) {
+        Line line = lineOf(request);
+        int underWay = line.fetcher.size();
+        double bytes = underWay * line.usualBytes;
+        if (underWay >= 2 && !line.fetcher.wants(request)) {
+            if (underWay >= DOWNLOADS_UNDER_WAY
+                    || bytes >= DOWNLOAD_BYTES_UNDER_WAY
+                    || !line.fetcher.hasRoomFor(request)) {
+                return false;
+            }
+            if (bytes >= Message.Slice.MAX_BYTES && balance() <= 0) {
+                isHeldBack = true;
+                return false;
+            }
+        }
+        want(request, 0);
+        return true;
+    }
+
+    void cancelIf(Predicate<Message.Request> isNeedless) {
+        lines.values().forEach(line -> line.fetcher.cancelIf(isNeedless));
+    }
+
+    /** These bytes take their part of the link. The debt is a second's worth at most. */
+    public void yieldTo(long bytes) {
+        if (balance() > -sendQueue.link().configuredBytesPerSecond()) {
+            downlink.spend(bytes);
+        }
+    }
+
+    private double balance() {
+        double perSecond =
+                (BUSY_LINK_SHARE + MIN_SPARE_SHARE) * sendQueue.link().configuredBytesPerSecond();
+        return downlink.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000);
+    }
+
+    /** The answer that this slice ends, if the peer owed one and has not refused. It is then no longer wanted. */
+    public Optional<byte[]> receive(int peer, Message.Slice slice) {
+        if (slice.request() instanceof Message.AskOffer) {
+            // Offers are short, and asked of everyone.
+            return Optional.of(slice.bytes());
+        }
+        Line line = lineOf(slice.request());
+        Optional<byte[]> answer =
+                line.fetcher.isOwedAnAnswerBy(peer) ? line.slices.join(peer, slice) : Optional.empty();
+        answer.ifPresent(bytes -> line.answered(peer, slice.request(), bytes.length));
+        return answer.filter(bytes -> bytes.length > 0);
+    }
+
+    public void report(int peer, Offence offence) {
+        peers.reputation().report(peer, offence);
+    }
+
+    public void disconnected(int peer) {
+        for (Line line : lines.values()) {
+            line.slices.forget(peer);
+            line.fetcher.disconnected(peer);
+        }
+    }
+
+    /** Returns when to call again. */
+    public long tick() {
+        long roomMillis = isHeldBack ? clock.nowMillis() + BURST_MILLIS : Long.MAX_VALUE;
+        isHeldBack = false;
+        return lines.values().stream().mapToLong(line -> line.fetcher.tick()).reduce(roomMillis, Math::min);
+    }
+}
