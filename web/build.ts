@@ -1,5 +1,5 @@
 /**
- * Bundles page/ into two static files among the node's resources: the page, and the worker that keeps it on a device. The
+ * Bundles page/ into static files among the node's resources: the page, and the worker and manifest that keep it on a device. The
  * same sources and lock file always give the same bytes. They are committed, so that building a node needs no JavaScript
  * tools; with --check, this only fails if they are out of date.
  */
@@ -19,7 +19,7 @@ const digest = (source: string) => `sha256-${createHash("sha256").update(source)
 const script = bundle("page/main.tsx");
 const style = bundle("page/style.css");
 // Only this script and this style may run, so even markup that slipped through could do nothing.
-const policy = `default-src 'none'; script-src '${digest(script)}'; style-src '${digest(style)}'; worker-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
+const policy = `default-src 'none'; script-src '${digest(script)}'; style-src '${digest(style)}'; worker-src 'self'; manifest-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
 
 const parts: Record<string, string> = {
   policy,
@@ -28,9 +28,10 @@ const parts: Record<string, string> = {
 };
 const page = readFileSync("page/index.html", "utf8").replace(/<!--(\w+)-->/g, (_, name) => parts[name] ?? "");
 
+const manifest = readFileSync("page/manifest.json", "utf8");
 const worker = readFileSync("page/worker.js", "utf8").replace("<!--hash-->", digest(page));
 
-for (const [name, contents] of Object.entries({ "index.html": page, "worker.js": worker })) {
+for (const [name, contents] of Object.entries({ "index.html": page, "worker.js": worker, "manifest.json": manifest })) {
   if (!process.argv.includes("--check")) {
     writeFileSync(TARGET + name, contents);
   } else if (readFileSync(TARGET + name, "utf8") !== contents) {

@@ -94,7 +94,10 @@ test("a host's files are compared with the published hash, and a false page does
   network,
 }) => {
   const { folder, url } = await host(network);
-  const published = String(execSync("sha256sum index.html worker.js | sha256sum", { cwd: folder })).slice(0, 64);
+  const published = String(execSync("sha256sum index.html worker.js manifest.json | sha256sum", { cwd: folder })).slice(
+    0,
+    64,
+  );
   expect(await network.commons("page", "hash")).toContain(published);
   for (const each of [url, String(network.urls[1])]) await network.commons("page", "check", each, "--hash", published);
 

@@ -1,5 +1,4 @@
 /** A new member's first day, under load: when all is well, when their node dies, and when it lies. */
-import { readFileSync } from "node:fs";
 import { type Browser, expect } from "@playwright/test";
 import { parseAccountName } from "../src/index.ts";
 import { Crowd } from "./crowd.ts";
@@ -11,7 +10,6 @@ async function firstDay(browser: Browser, network: Network, nodes?: string[]): P
   const crowd = await Crowd.gather(network);
   const dana = await Person.arrive(browser, network, { nodes });
   await dana.press("Make my key");
-  await dana.download("Download my key");
 
   const steward = await Person.arrive(browser, network, { key: "steward" });
   await steward.submit({ "Their code": await dana.page.getByTestId("enrolment-code").innerText() }, "Enrol");
@@ -19,7 +17,6 @@ async function firstDay(browser: Browser, network: Network, nodes?: string[]): P
   const account = await dana.page.getByTestId("account").innerText();
   await expect(steward.log).toContainText(`Their account is ${account}`);
   await steward.page.close();
-  expect(readFileSync(await dana.download("Download my key"), "utf8")).toContain(`account = ${account}`);
 
   await network.commons("pay", account, "100", "--as", "alice");
   await expect(dana.balance).toHaveText("100 credits");

@@ -39,10 +39,13 @@ export class Network {
   readonly #processIds: number[] = [];
   readonly #paused = new Set<number>();
   #up: ChildProcess | undefined;
+  #port: number | undefined;
+  #daysAhead = 0;
 
   async start(nodes: number): Promise<void> {
-    const options = ["--dir", this.folder, "--nodes", String(nodes), "--port", String(await freePorts(nodes))];
-    const up = spawn(COMMONS, ["up", ...options], { stdio: ["ignore", "pipe", "inherit"] });
+    this.#port ??= await freePorts(nodes);
+    const options = ["--dir", this.folder, "--nodes", nodes, "--port", this.#port, "--days-ahead", this.#daysAhead];
+    const up = spawn(COMMONS, ["up", ...options.map(String)], { stdio: ["ignore", "pipe", "inherit"] });
     this.#up = up;
     for await (const line of createInterface(up.stdout)) {
       this.id = /^Network (\w+) is up/.exec(line)?.[1] ?? this.id;
@@ -51,6 +54,15 @@ export class Network {
       if (this.urls.length === nodes) return void up.stdout.resume();
     }
     throw new Error("the network did not start");
+  }
+
+  /** Stops every node, and starts them again so many days later by their clocks. Gives how far ahead those then are. */
+  async skipDays(days: number): Promise<number> {
+    if (this.#up?.kill()) await once(this.#up, "exit");
+    this.#daysAhead += days;
+    this.#processIds.length = 0;
+    await this.start(this.urls.splice(0).length);
+    return this.#daysAhead * 86_400_000;
   }
 
   signal(node: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {

@@ -1,21 +1,8 @@
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, type Page } from "@playwright/test";
-import axe from "axe-core";
+import { expect } from "@playwright/test";
 import { PAGE_ON_DISK, test } from "./network.ts";
-import { Person } from "./person.ts";
-
-const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
-
-async function expectUsable(page: Page): Promise<void> {
-  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE.viewport.width);
-  await page.evaluate(axe.source);
-  for (const colorScheme of ["dark", "light"] as const) {
-    await page.emulateMedia({ colorScheme });
-    const { violations } = await page.evaluate<axe.AxeResults>("axe.run()");
-    expect(violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`)).toEqual([]);
-  }
-}
+import { expectUsable, Person, PHONE } from "./person.ts";
 
 test.describe("with a seat to spare", () => {
   test.use({ seats: 5 });
@@ -88,6 +75,7 @@ test("on a phone, by keyboard alone, with slips caught before anything is sent",
   const landmarks = {
     Account: "To 1-95",
     Spaces: "Town square",
+    Keys: "Your devices",
     Check: "Choose a receipt",
     Network: "The graph",
     Settings: "Your key",

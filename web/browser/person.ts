@@ -1,5 +1,18 @@
 import { type Browser, type BrowserContextOptions, expect, type Page, test } from "@playwright/test";
+import axe from "axe-core";
 import type { Network } from "./network.ts";
+
+export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
+
+export async function expectUsable(page: Page): Promise<void> {
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE.viewport.width);
+  await page.evaluate(axe.source);
+  for (const colorScheme of ["dark", "light"] as const) {
+    await page.emulateMedia({ colorScheme });
+    const { violations } = await page.evaluate<axe.AxeResults>("axe.run()");
+    expect(violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`)).toEqual([]);
+  }
+}
 
 interface Arrival extends BrowserContextOptions {
   /** Where the page comes from. By default, the first node. */
@@ -13,15 +26,21 @@ interface Arrival extends BrowserContextOptions {
 export class Person {
   private constructor(readonly page: Page) {}
 
+  /** With a browser that has never seen the page. */
+  static async follow(browser: Browser, address: string, options: BrowserContextOptions): Promise<Person> {
+    const page = await (await browser.newContext(options)).newPage();
+    page.on("pageerror", (error) => expect.soft(error).toBeUndefined());
+    await page.goto(address);
+    return new Person(page);
+  }
+
   static async arrive(
     browser: Browser,
     network: Network,
     { from, nodes, key, ...options }: Arrival = {},
   ): Promise<Person> {
-    const page = await (await browser.newContext(options)).newPage();
-    page.on("pageerror", (error) => expect.soft(error).toBeUndefined());
-    const person = new Person(page);
-    await page.goto(from ?? String(network.urls[0]));
+    const person = await Person.follow(browser, from ?? String(network.urls[0]), options);
+    const { page } = person;
     if (from?.startsWith("file:")) await page.getByLabel("Network id").fill(network.id);
     if (nodes) await page.getByLabel("Nodes to ask").fill(nodes.join("\n"));
     await expect(page.getByLabel("Network id")).toHaveValue(network.id);
@@ -45,6 +64,43 @@ export class Person {
 
   get posts() {
     return this.page.getByRole("list", { name: "Posts" });
+  }
+
+  /** Opens the page again, on a device whose clock is that far ahead of the true one. */
+  async returnAfter(millis: number): Promise<void> {
+    await this.page.addInitScript(`Date.now = () => new Date().getTime() + ${millis}`);
+    await this.page.reload();
+  }
+
+  card(name: string | RegExp) {
+    return this.page.getByRole("region", { name });
+  }
+
+  unfold(summary: string): Promise<void> {
+    return this.page.getByText(summary, { exact: true }).click();
+  }
+
+  link(label: string): Promise<string> {
+    return this.page.getByRole("textbox", { name: label }).inputValue();
+  }
+
+  /** Takes a picture of the code on another's screen. */
+  async scan(other: Person): Promise<void> {
+    const buffer = await other.page.getByRole("img", { name: /QR code/ }).screenshot();
+    await this.page.getByLabel("Scan a QR code").setInputFiles({ name: "photo.png", mimeType: "image/png", buffer });
+  }
+
+  /** Waits for the receipt of their one action, and puts its notice away. */
+  async saved(): Promise<void> {
+    await expect(this.log).toContainText(/Saved|Refused/);
+    await expect(this.log).not.toContainText("Refused", { timeout: 1 });
+    await this.press("Close");
+  }
+
+  /** Checks that the screen is fit for a phone, and keeps a picture of it among the test's results. */
+  async look(name: string): Promise<void> {
+    await expectUsable(this.page);
+    await this.page.screenshot({ path: test.info().outputPath(`${name}.png`), fullPage: true });
   }
 
   press(name: string): Promise<void> {

@@ -9,7 +9,7 @@ import type { AddressInfo } from "node:net";
 import { type Browser, type BrowserContext, test } from "@playwright/test";
 import { rosterHash } from "../src/blocks.ts";
 import { Frame } from "../src/frames.ts";
-import { formatKeyFile, pause, type Roster, supermajority, toHex } from "../src/index.ts";
+import { pause, type Roster, supermajority, toHex } from "../src/index.ts";
 import { concat } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, upTo } from "../test/federation.ts";
 import { PAGE_ON_DISK } from "./network.ts";
@@ -91,7 +91,8 @@ function newDevice(browser: Browser, node: StandIn): Promise<BrowserContext> {
     network,
     nodes: node.url,
     [`${network}/keeps-to-list`]: "yes",
-    [`${network}/member/key`]: formatKeyFile({ key: KEY, account: 0n }),
+    [`${network}/member/public-key`]: toHex(KEY.publicKey),
+    [`${network}/member/account`]: "0",
   };
   const localStorage = Object.entries(typed).map(([name, value]) => ({ name: `commons/${name}`, value }));
   return browser.newContext({ storageState: { cookies: [], origins: [{ origin: node.url, localStorage }] } });

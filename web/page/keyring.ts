@@ -1,50 +1,53 @@
 import { signal } from "@preact/signals";
-import { equal, formatKeyFile, type KeyFile, parseKeyFile, queries } from "../src/index.ts";
+import { accessOf, equal, fromHex, hasKey, type KeyFile, queries, toHex } from "../src/index.ts";
 import type { Connection } from "./connection.ts";
+import { DeviceKey } from "./device-key.ts";
 import type { Shelf } from "./shelf.ts";
 
 const ACCOUNTS_PER_LOOK = 64n;
 
-/** The member's key, which never leaves this browser except as a backup that they ask for. */
+/** This browser's key, and the account that it acts for once the ledger proves that it does. */
 export class Keyring {
-  readonly held = signal<KeyFile | undefined>(undefined);
-  readonly isBackedUp = signal(false);
+  readonly key = signal<DeviceKey | undefined>(undefined);
+  readonly account = signal<bigint | undefined>(undefined);
+  /** The account that the key waits to be added to. Without one, it waits to be enrolled. */
+  readonly wanted = signal<bigint | undefined>(undefined);
   readonly shelf: Shelf;
 
   constructor(private readonly connection: Connection) {
     this.shelf = connection.shelf.within("member");
-    const stored = this.shelf.get("key");
-    this.held.value = stored ? parseKeyFile(stored) : undefined;
-    this.isBackedUp.value = this.shelf.get("backed-up") !== undefined;
+    const [key, account, wanted] = ["public-key", "account", "wanted"].map((name) => this.shelf.get(name));
+    this.key.value = key ? new DeviceKey(fromHex(key)) : undefined;
+    this.account.value = account ? BigInt(account) : undefined;
+    this.wanted.value = wanted ? BigInt(wanted) : undefined;
   }
 
-  keep(file: KeyFile): void {
-    const other = this.shelf.get("key");
-    if (other && !equal(parseKeyFile(other).key.publicKey, file.key.publicKey)) {
-      throw new Error("Another tab has put a different key in this browser. Reload this page.");
-    }
-    this.shelf.set("key", formatKeyFile(file));
-    // A backup from before enrolment lacks the account's number, which nothing can find from the key alone.
-    this.shelf.remove("backed-up");
-    this.isBackedUp.value = false;
-    this.held.value = file;
-    navigator.storage?.persist?.();
+  /** The key that this browser has, or else a new one. */
+  async ownKey(): Promise<DeviceKey> {
+    return this.key.value ?? this.#keep(await DeviceKey.generate());
   }
 
-  noteBackup(): void {
-    this.shelf.set("backed-up", "yes");
-    this.isBackedUp.value = true;
+  async askToJoin(account: bigint): Promise<void> {
+    if (!(await this.connection.read(queries.account(account))).value) throw new Error("There is no such account.");
+    this.shelf.set("wanted", String(account));
+    this.wanted.value = account;
+    await this.ownKey();
   }
 
-  /** Takes an account as the key's own once the ledger proves that it is. */
-  async claim({ key }: KeyFile, account: bigint): Promise<void> {
-    const { value } = await this.connection.read(queries.account(account));
-    if (!value || !equal(value.key, key.publicKey)) throw new Error("That account does not belong to this key.");
-    this.keep({ key, account });
+  async restore({ key, account }: KeyFile): Promise<void> {
+    if (account !== undefined) await this.#requireKey(account, key.publicKey);
+
+    this.#keep(await DeviceKey.adopt(key));
+    if (account !== undefined) this.#open(account);
+  }
+
+  async claim(account: bigint): Promise<void> {
+    await this.#requireKey(account, (await this.ownKey()).publicKey);
+    this.#open(account);
   }
 
   /** Accounts are numbered as they are opened, so it is enough to look at each new one once. */
-  async lookForAccount({ key }: KeyFile): Promise<void> {
+  async lookForAccount({ publicKey }: DeviceKey): Promise<void> {
     const { accountCount } = await this.connection.read(queries.account(0n));
     const recent = accountCount > ACCOUNTS_PER_LOOK ? accountCount - ACCOUNTS_PER_LOOK : 0n;
     const first = BigInt(this.shelf.get("looked-until") ?? recent);
@@ -52,8 +55,33 @@ export class Keyring {
     for (let next = first; next < accountCount && numbers.length < ACCOUNTS_PER_LOOK; next++) numbers.push(next);
     if (numbers.length === 0) return;
     const readings = await this.connection.readAll(numbers.map(queries.account));
-    const account = numbers[readings.findIndex(({ value }) => value && equal(value.key, key.publicKey))];
-    if (account !== undefined) this.keep({ key, account });
+    const account = numbers[readings.findIndex(({ value }) => value && equal(value.key, publicKey))];
+    if (account !== undefined) this.#open(account);
     else this.shelf.set("looked-until", String(first + BigInt(numbers.length)));
+  }
+
+  async forget(): Promise<void> {
+    await this.key.value?.destroy();
+    this.shelf.clear();
+    location.reload();
+  }
+
+  async #requireKey(account: bigint, key: Uint8Array): Promise<void> {
+    const { value, time } = await this.connection.read(queries.account(account));
+    if (!value || !hasKey(accessOf(value, time), key)) throw new Error("That account does not belong to this key.");
+  }
+
+  #keep(key: DeviceKey): DeviceKey {
+    if ((this.shelf.get("public-key") ?? toHex(key.publicKey)) !== toHex(key.publicKey)) {
+      throw new Error("Another tab has put a different key in this browser. Reload this page.");
+    }
+    this.shelf.set("public-key", toHex(key.publicKey));
+    this.key.value = key;
+    return key;
+  }
+
+  #open(account: bigint): void {
+    this.shelf.set("account", String(account));
+    this.account.value = account;
   }
 }

@@ -6,10 +6,13 @@ import { Connection } from "./connection.ts";
 import { Keyring } from "./keyring.ts";
 import { Focused, POLL_MILLIS, useEvery } from "./parts.tsx";
 import { Session } from "./session.ts";
+import { News } from "./views/balance.tsx";
 import { Check } from "./views/check.tsx";
 import { Connect } from "./views/connect.tsx";
 import { Errands } from "./views/errands.tsx";
 import { Joining } from "./views/joining.tsx";
+import { Keys } from "./views/keys.tsx";
+import { LinkView } from "./views/link.tsx";
 import { Money } from "./views/money.tsx";
 import { Network } from "./views/network.tsx";
 import { Settings } from "./views/settings.tsx";
@@ -17,17 +20,24 @@ import { SpaceView } from "./views/space.tsx";
 import { Spaces } from "./views/spaces.tsx";
 import { ageWarning, hostOf, outdatedWarning, setbackWords } from "./words.ts";
 
-const TABS = { account: "Account", spaces: "Spaces", check: "Check", network: "Network", settings: "Settings" };
+const TABS = {
+  account: "Account",
+  spaces: "Spaces",
+  keys: "Keys",
+  check: "Check",
+  network: "Network",
+  settings: "Settings",
+};
 
 const hash = signal(location.hash);
 addEventListener("hashchange", () => {
   hash.value = location.hash;
 });
 
-/** An address looks like `#spaces/7`. */
+/** An address looks like `#spaces/7`, and a link like `#go/AgQ…`. */
 function route(): { tab: string; detail: string } {
   const [tab = "", detail = ""] = hash.value.slice(1).split("/");
-  return { tab: Object.hasOwn(TABS, tab) ? tab : "account", detail };
+  return { tab: tab === "go" || Object.hasOwn(TABS, tab) ? tab : "account", detail };
 }
 
 function Frame({ children }: { children: ComponentChildren }) {
@@ -71,10 +81,10 @@ function Warnings({ connection: { trouble, ageMillis, liars, unknownVersion } }:
 
 function Connected({ connection }: { connection: Connection }) {
   const keyring = useMemo(() => new Keyring(connection), [connection]);
-  const held = keyring.held.value;
+  const [key, account] = [keyring.key.value, keyring.account.value];
   const session = useMemo(
-    () => (held?.account === undefined ? undefined : new Session(connection, held.account, held.key, keyring.shelf)),
-    [held?.account],
+    () => (key && account !== undefined ? new Session(connection, account, key, keyring.shelf) : undefined),
+    [key, account],
   );
   useEvery(POLL_MILLIS, async () => session?.passbook.refresh(), [session]);
 
@@ -83,8 +93,10 @@ function Connected({ connection }: { connection: Connection }) {
     if (tab === "check") return <Check verifier={connection.client.verifier} />;
     if (tab === "network") return <Network connection={connection} />;
     if (tab === "settings") return <Settings connection={connection} keyring={keyring} session={session} />;
-    if (!session) return <Joining keyring={keyring} />;
-    if (tab === "account") return <Money session={session} keyring={keyring} />;
+    if (tab === "go") return <LinkView connection={connection} session={session} />;
+    if (!session) return <Joining connection={connection} keyring={keyring} />;
+    if (tab === "account") return <Money session={session} />;
+    if (tab === "keys") return <Keys session={session} />;
     return /^\d{1,18}$/.test(detail) ? (
       <SpaceView session={session} number={BigInt(detail)} />
     ) : (
@@ -94,6 +106,7 @@ function Connected({ connection }: { connection: Connection }) {
   return (
     <Frame>
       <Warnings connection={connection} />
+      {session && <News session={session} />}
       <Focused key={`${tab}/${detail}`}>{view()}</Focused>
       {session && <Errands session={session} />}
     </Frame>
@@ -101,7 +114,8 @@ function Connected({ connection }: { connection: Connection }) {
 }
 
 function Unconnected() {
-  return <Frame>{route().tab === "check" ? <Check /> : <Connect />}</Frame>;
+  const { tab, detail } = route();
+  return <Frame>{tab === "go" ? <LinkView key={detail} /> : tab === "check" ? <Check /> : <Connect />}</Frame>;
 }
 
 async function start(): Promise<void> {

@@ -6,6 +6,8 @@ import { type AnyEntry, type Client, pause } from "../src/index.ts";
 import { complaint } from "./words.ts";
 
 export const POLL_MILLIS = 1_500;
+/** For so long a member who shows a code is taken to be watching the page, though they do not touch it. */
+export const WAITING_MILLIS = 5 * 60_000;
 
 let touchedAt = performance.now();
 for (const sign of ["pointerdown", "keydown", "focus", "visibilitychange", "online"]) {
@@ -43,6 +45,43 @@ export function useEvery(
   }, restartOn);
 }
 
+/** What an asynchronous step gives, once it has. */
+export function useLoaded<T>(load: () => Promise<T>, restartOn: unknown[] = []) {
+  const loaded = useSignal<T | undefined>(undefined);
+  useEffect(() => {
+    load().then(
+      (value) => {
+        loaded.value = value;
+      },
+      () => {},
+    );
+  }, restartOn);
+  return loaded;
+}
+
+/** Shows its children once it has what they need, or else what went wrong. */
+export function Loaded<T>({ load, children }: { load: () => Promise<T>; children: (value: T) => ComponentChildren }) {
+  const tries = useSignal(0);
+  const result = useLoaded<{ value: T } | { error: string }>(
+    () =>
+      load().then(
+        (value) => ({ value }),
+        (thrown) => ({ error: complaint(thrown) }),
+      ),
+    [tries.value],
+  ).value;
+  if (!result) return <p class="faint">Looking…</p>;
+  if ("value" in result) return <>{children(result.value)}</>;
+  return (
+    <>
+      <p class="bad" role="alert">
+        {result.error}
+      </p>
+      <Form button="Try again" quiet onSubmit={() => tries.value++} />
+    </>
+  );
+}
+
 export function Card(props: { title: ComponentChildren; children: ComponentChildren; class?: string }) {
   const id = useId();
   return (
@@ -56,7 +95,7 @@ export function Card(props: { title: ComponentChildren; children: ComponentChild
 interface FormProps {
   readonly button: string;
   /** Whatever it throws is shown under the form, and what was typed is kept. */
-  readonly onSubmit: (field: (name: string) => string) => Promise<unknown> | unknown;
+  readonly onSubmit: (field: (name: string) => string, data: FormData) => Promise<unknown> | unknown;
   readonly quiet?: boolean;
   readonly children?: ComponentChildren;
 }
@@ -70,7 +109,7 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
     isBusy.value = true;
     error.value = "";
     try {
-      await onSubmit((name) => String(data.get(name) ?? "").trim());
+      await onSubmit((name) => String(data.get(name) ?? "").trim(), data);
       form.reset();
     } catch (thrown) {
       error.value = complaint(thrown);
@@ -104,15 +143,16 @@ interface FieldProps {
   readonly initial?: string;
   readonly rows?: number;
   readonly numeric?: boolean;
+  readonly optional?: boolean;
 }
 
-export function Field({ label, name, hint, initial, rows, numeric }: FieldProps) {
+export function Field({ label, name, hint, initial, rows, numeric, optional }: FieldProps) {
   const id = useId();
   const shared = {
     id,
     name,
     defaultValue: initial,
-    required: true,
+    required: !optional,
     autocomplete: "off",
     "aria-describedby": hint && `${id}-hint`,
   };
@@ -125,6 +165,17 @@ export function Field({ label, name, hint, initial, rows, numeric }: FieldProps)
         <input {...shared} type="text" inputmode={numeric ? "numeric" : "text"} />
       )}
       {hint && <small id={`${id}-hint`}>{hint}</small>}
+    </div>
+  );
+}
+
+export function FileField({ label, name, hint }: FieldProps) {
+  const id = useId();
+  return (
+    <div class="field">
+      <label for={id}>{label}</label>
+      <input id={id} name={name} type="file" required aria-describedby={`${id}-hint`} />
+      <small id={`${id}-hint`}>{hint}</small>
     </div>
   );
 }
@@ -144,13 +195,22 @@ export function Choice({ label, name, options }: { label: string; name: string; 
 }
 
 /** A file input that fills its box, so that a file can be dropped anywhere on it. */
-export function FileDrop({ label, onFile }: { label: string; onFile: (file: File) => void }) {
+export function FileDrop({
+  label,
+  onFile,
+  isPhoto,
+}: {
+  label: string;
+  onFile: (file: File) => void;
+  isPhoto?: boolean;
+}) {
   const take = (file: File | undefined) => file && onFile(file);
   return (
     <label class="drop">
       {label}
       <input
         type="file"
+        {...(isPhoto && { accept: "image/*", capture: "environment" })}
         onChange={({ currentTarget }) => {
           take(currentTarget.files?.[0]);
           currentTarget.value = "";

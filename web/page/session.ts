@@ -1,30 +1,88 @@
-import { Member, type SigningKey } from "../src/index.ts";
+import { signal } from "@preact/signals";
+import { type Access, accessOf, equal, Member, type Motion } from "../src/index.ts";
 import type { Connection } from "./connection.ts";
+import { Contacts } from "./contacts.ts";
+import type { DeviceKey } from "./device-key.ts";
 import { Outbox } from "./outbox.ts";
 import { Passbook } from "./passbook.ts";
 import type { Shelf } from "./shelf.ts";
+import { Wards } from "./wards.ts";
+
+export const contactsOf = (connection: Connection, shelf: Shelf) => new Contacts(connection, shelf.within("contacts"));
 
 /** All that the views need of an enrolled member. */
 export class Session {
+  readonly member: Member;
   readonly passbook: Passbook;
   readonly outbox: Outbox;
+  readonly contacts: Contacts;
+  readonly wards: Wards;
+  /** By how much the balance has risen while the page was open, until the member has seen that. */
+  readonly arrived = signal(0n);
 
   constructor(
     readonly connection: Connection,
     readonly account: bigint,
-    readonly key: SigningKey,
-    shelf: Shelf,
+    readonly key: DeviceKey,
+    private readonly shelf: Shelf,
   ) {
-    const member = new Member(connection.client, account, key);
+    this.member = new Member(connection.client, account, key);
+    this.contacts = contactsOf(connection, shelf);
+    this.wards = new Wards(shelf.within("wards"));
     this.passbook = new Passbook(connection, account, shelf.within("payments"), shelf.within("searched"));
-    this.outbox = new Outbox(connection, member, shelf.within("outbox"), (entry) => {
+    this.outbox = new Outbox(connection, this.member, shelf.within("outbox"), (entry) => {
       this.passbook.add(entry);
       this.passbook.refresh().catch(() => {});
     });
+    this.#watchBalance();
   }
 
   /** The member's own record, once it has been read. */
   get record() {
     return this.passbook.reading.value?.value;
+  }
+
+  /** The block time of that record. */
+  get time(): bigint {
+    return this.passbook.reading.value?.time ?? BigInt(Date.now());
+  }
+
+  get access(): Access | undefined {
+    return this.record && accessOf(this.record, this.time);
+  }
+
+  /** The balance that was last verified, in any visit. It is for when no node can be reached. */
+  get lastKnown(): { balance: bigint; time: bigint } | undefined {
+    const [balance, time] = this.shelf.get("last-known")?.split(" ").map(BigInt) ?? [];
+    return balance === undefined || time === undefined ? undefined : { balance, time };
+  }
+
+  /** Which voter this device is, if any: on the member's own account, or else as a trustee. */
+  voterIn({ keys, board }: Access, account?: bigint): bigint | undefined {
+    const isOurs = (key: Uint8Array) => equal(key, this.key.publicKey);
+    const isOwn = account === this.account;
+    const place = isOwn
+      ? keys.findIndex(isOurs)
+      : board.trustees.findIndex((trustee) => trustee.account === this.account && isOurs(trustee.key));
+    return place < 0 || (isOwn && board.areOfficers) ? undefined : BigInt(isOwn ? place : keys.length + place);
+  }
+
+  vote(account: bigint, motion: Motion): Promise<void> {
+    return this.outbox.send({ kind: "vote", account, motion });
+  }
+
+  refresh(): Promise<void> {
+    return this.passbook.refresh();
+  }
+
+  #watchBalance(): void {
+    let before: bigint | undefined;
+    this.passbook.reading.subscribe((reading) => {
+      if (!reading?.value) return;
+      const { balance } = reading.value;
+      if (before !== undefined && balance > before) this.arrived.value = this.arrived.peek() + balance - before;
+      before = balance;
+      this.shelf.set("last-known", `${balance} ${reading.time}`);
+    });
   }
 }

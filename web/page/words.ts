@@ -10,6 +10,7 @@ import {
   NoAnswer,
   type Operation,
   type Reason,
+  RunRefused,
   type Setback,
   toHex,
   Unproved,
@@ -243,6 +244,8 @@ export function setbackWords({ node, reason, overQuota }: Setback): string {
 
 export function complaint(error: unknown): string {
   if (error instanceof NoAnswer) return `No node could be asked, so nothing was done. ${setbackWords(error.last)}`;
+  if (error instanceof RunRefused && error.verdict === "no mandate")
+    return "The officers have not approved this run, with these rows, for this device.";
   return sentence((error as Error).message);
 }
 

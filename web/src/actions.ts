@@ -38,7 +38,7 @@ export const ROLES = ["invited", "member", "moderator", "admin"] as const;
 export type Role = (typeof ROLES)[number];
 
 const amount = where(varint, (credits) => credits >= 1n, "an amount must be at least 1");
-const reference = mapped(
+export const Reference = mapped(
   where(
     text,
     (words) => new TextEncoder().encode(words).length <= MAX_REFERENCE_BYTES,
@@ -122,7 +122,7 @@ export const Rows = list(record({ recipient: varint, amount }));
 export type Row = Decoded<typeof Rows>[number];
 
 const AnyOperation = union({
-  transfer: [1, { recipient: varint, amount, reference }],
+  transfer: [1, { recipient: varint, amount, reference: Reference }],
   enrol: [2, { newKey: NewKey }],
   rotateKey: [3, { newKey: NewKey }],
   createSpace: [4, { name: spaceName, open: flag }],

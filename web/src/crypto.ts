@@ -69,13 +69,14 @@ export interface Signer {
 export class SigningKey implements Signer {
   readonly publicKey: Uint8Array;
   readonly #seed: Uint8Array;
-  readonly #native: Promise<CryptoKey | undefined> | undefined;
+  /** The same secret as a WebCrypto key that cannot be exported, where there is such a thing. */
+  readonly sealed: Promise<CryptoKey | undefined> | undefined;
 
   constructor(seed: Uint8Array) {
     this.publicKey = ed25519.getPublicKey(seed);
     this.#seed = seed;
     // Browsers offer WebCrypto only to secure pages, and older ones lack Ed25519.
-    this.#native = crypto.subtle
+    this.sealed = crypto.subtle
       ?.importKey("pkcs8", Uint8Array.from(concat(PKCS8_SEED_PREFIX, seed)), "Ed25519", false, ["sign"])
       .catch(() => undefined);
   }
@@ -89,11 +90,14 @@ export class SigningKey implements Signer {
   }
 
   async sign(message: Uint8Array): Promise<Uint8Array> {
-    const native = await this.#native;
+    const native = await this.sealed;
     if (!native) return ed25519.sign(message, this.#seed);
     return new Uint8Array(await crypto.subtle.sign("Ed25519", native, Uint8Array.from(message)));
   }
 }
+
+export const isSignedBy = (key: Uint8Array, message: Uint8Array, signature: Uint8Array) =>
+  ed25519.verify(signature, message, key, { zip215: false });
 
 export const BLS_CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const KEYS_BETWEEN_PAUSES = 8;

@@ -31,6 +31,17 @@ export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
 export { pause, type Trying } from "./failover.ts";
 export { feed, type StatementPage, statement } from "./history.ts";
+export {
+  acceptInvitation,
+  attestName,
+  formatLink,
+  inviteMember,
+  isNameOf,
+  Link,
+  type LinkOf,
+  type NameCard,
+  parseLink,
+} from "./links.ts";
 export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";

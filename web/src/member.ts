@@ -27,7 +27,11 @@ export class Member {
 
   /** Signs without sending. Store the action first, and a crash cannot make you pay twice. */
   async sign(operation: Operation, trying: Trying = {}): Promise<Action> {
-    return this.signAs(await this.takeNumbers(1, trying), operation);
+    // A thief who holds another of the account's keys could keep taking its next number first.
+    const isObjection =
+      operation.kind === "vote" && operation.motion.kind === "halt" && operation.account === this.account;
+    const gap = isObjection ? Number(crypto.getRandomValues(new Uint32Array(1))[0]) >>> 12 : 0;
+    return this.signAs((await this.takeNumbers(gap + 1, trying)) + BigInt(gap), operation);
   }
 
   /** Gives the first of so many free numbers, which this object will not give again. */

@@ -1,6 +1,8 @@
 /** Many payments to a signature (PROTOCOL.md, "Pay runs"). */
+
+import { accessOf, type Mandate } from "./access.ts";
 import { BATCH_ROWS, type PayBatch, type Row, Rows, type Verdict } from "./actions.ts";
-import { merkleTree } from "./crypto.ts";
+import { merkleTree, type Signer } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { queries } from "./queries.ts";
@@ -84,21 +86,29 @@ export async function payRun(member: Member, run: PaymentRun, paying: Paying = {
   }
 }
 
-async function checkedUnpaid({ client, account }: Member, run: PaymentRun, trying: Trying): Promise<number[]> {
+async function checkedUnpaid({ client, account, key }: Member, run: PaymentRun, trying: Trying): Promise<number[]> {
   // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
   const [payer] = await client.readNewest([queries.account(account)], trying);
   const known = (await client.readNewest([queries.run(account, run.id.name)], trying))[0]?.value;
   if (known && !equal(RunId.encode(known.id), RunId.encode(run.id))) throw new RunRefused("run differs", 0);
+  const access = payer?.value && accessOf(payer.value, payer.time);
+  const mandate = access?.mandates.find((each) => allows(each, key, run));
   const isUnpaid = (batch: number) => !known || hasBit(known.unpaid, batch);
   let balance = payer?.value?.balance ?? 0n;
+  let approved = access?.board.areOfficers ? (mandate?.credits ?? 0n) : balance;
   for (const [row, { recipient, amount }] of run.rows.entries()) {
     if (!isUnpaid(Math.floor(row / BATCH_ROWS))) continue;
     if (recipient >= (payer?.accountCount ?? 0n)) throw new RunRefused("no such account", row);
     balance -= amount;
     if (balance < 0n) throw new RunRefused("insufficient funds", row);
+    approved -= amount;
+    if (approved < 0n) throw new RunRefused("no mandate", row);
   }
   return run.batches.filter(isUnpaid);
 }
+
+const allows = (mandate: Mandate, { publicKey }: Signer, { id }: PaymentRun): mandate is Mandate & { kind: "forRun" } =>
+  mandate.kind === "forRun" && equal(mandate.key, publicKey) && equal(RunId.encode(mandate.run), RunId.encode(id));
 
 /** False if it had to stop early, because the ledger refused a batch or its number. */
 async function send(member: Member, run: PaymentRun, batches: readonly number[], paying: Paying): Promise<boolean> {

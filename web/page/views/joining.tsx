@@ -1,28 +1,36 @@
 import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
 import {
-  formatKeyFile,
-  type KeyFile,
+  type Access,
+  accessOf,
+  accountName,
+  equal,
+  hasKey,
   keyCode,
   parseAccountName,
   parseKeyFile,
   provePossession,
-  SigningKey,
+  queries,
 } from "../../src/index.ts";
+import type { Connection } from "../connection.ts";
+import type { DeviceKey } from "../device-key.ts";
 import type { Keyring } from "../keyring.ts";
-import { Card, download, Field, FileDrop, Focused, Form, POLL_MILLIS, useEvery } from "../parts.tsx";
-import { complaint } from "../words.ts";
+import { Card, Field, FileDrop, Focused, Form, Loaded, POLL_MILLIS, useEvery, WAITING_MILLIS } from "../parts.tsx";
+import { complaint, counted, keyWords, when } from "../words.ts";
+import { Code, OpenLink } from "./codes.tsx";
 
 const MAX_KEY_FILE_BYTES = 4_096;
 
-export function Joining({ keyring }: { keyring: Keyring }) {
-  const held = keyring.held.value;
-  return held ? (
+export function Joining({ connection, keyring }: { connection: Connection; keyring: Keyring }) {
+  const [key, wanted] = [keyring.key.value, keyring.wanted.value];
+  if (!key) return <NoKey keyring={keyring} />;
+  return (
     <Focused>
-      <Enrolment keyring={keyring} held={held} />
+      {wanted === undefined ? (
+        <Enrolment keyring={keyring} device={key} />
+      ) : (
+        <NewDevice connection={connection} keyring={keyring} device={key} account={wanted} />
+      )}
     </Focused>
-  ) : (
-    <NoKey keyring={keyring} />
   );
 }
 
@@ -30,23 +38,28 @@ function NoKey({ keyring }: { keyring: Keyring }) {
   const error = useSignal("");
   const restore = async (file: File) => {
     try {
-      const backup = parseKeyFile(await file.slice(0, MAX_KEY_FILE_BYTES).text());
-      if (backup.account === undefined) keyring.keep(backup);
-      else await keyring.claim(backup, backup.account);
-      keyring.noteBackup();
+      await keyring.restore(parseKeyFile(await file.slice(0, MAX_KEY_FILE_BYTES).text()));
     } catch (thrown) {
       error.value = complaint(thrown);
     }
   };
   return (
     <div class="columns">
-      <Card title="New here?">
-        <p>
-          You sign what you do with a key of your own. It is made in this browser and stays here. There is no password.
-        </p>
-        <Form button="Make my key" onSubmit={() => keyring.keep({ key: SigningKey.generate(), account: undefined })} />
-      </Card>
-      <Card title="Have a key already?">
+      <div>
+        <OpenLink title="Have a link from your steward?" />
+        <Card title="New here?">
+          <p>Without a link, make a key now, and send its code to your steward. There is no password.</p>
+          <Form button="Make my key" quiet onSubmit={() => keyring.ownKey()} />
+        </Card>
+      </div>
+      <Card title="Have an account already?">
+        <Form button="Use this device" onSubmit={(field) => keyring.askToJoin(parseAccountName(field("account")))}>
+          <Field
+            label="Your account"
+            name="account"
+            hint="Your other device lets this one in. If that is lost, your guardians do."
+          />
+        </Form>
         <FileDrop label="Choose your key file, or drop it here" onFile={restore} />
         {error.value && (
           <p class="bad" role="alert">
@@ -58,61 +71,83 @@ function NoKey({ keyring }: { keyring: Keyring }) {
   );
 }
 
-export function Backup({ keyring }: { keyring: Keyring }) {
-  const save = () => {
-    download("commons.key", formatKeyFile(keyring.held.value as KeyFile));
-    keyring.noteBackup();
+function NewDevice({
+  connection,
+  keyring,
+  device,
+  account,
+}: {
+  connection: Connection;
+  keyring: Keyring;
+  device: DeviceKey;
+  account: bigint;
+}) {
+  const access = useSignal<Access | undefined>(undefined);
+  const look = async () => {
+    const { value, time } = await connection.read(queries.account(account));
+    access.value = value && accessOf(value, time);
+    if (access.value && hasKey(access.value, device.publicKey)) await keyring.claim(account);
   };
+  useEvery(POLL_MILLIS, look, [], WAITING_MILLIS);
   return (
-    <>
+    <Card title={`Let this device into ${accountName(account)}`} class="narrow">
       <p>
-        If this browser loses your key, nobody can give it back. Keep the file somewhere private: whoever has it can
-        spend your credits.
+        Scan this with a device that has your account. If you have lost that, show it to your guardians. This device is{" "}
+        <strong data-testid="device">{keyWords(device.publicKey)}</strong>.
       </p>
-      <Form button="Download my key" onSubmit={save} quiet={keyring.isBackedUp.value} />
-    </>
+      <Loaded load={() => provePossession(device, account)}>
+        {(newKey) => <Code link={{ kind: "device", account, newKey }} label="This device's link" />}
+      </Loaded>
+      <p class="waiting" role="status">
+        {progressOf(access.value, device)}
+      </p>
+      <Form button="Start again" quiet onSubmit={() => confirm("Throw this device's key away?") && keyring.forget()} />
+    </Card>
   );
 }
 
-function Enrolment({ keyring, held }: { keyring: Keyring; held: KeyFile }) {
-  useEvery(POLL_MILLIS, () => keyring.lookForAccount(held));
-  const proved = useSignal("");
-  useEffect(() => {
-    provePossession(held.key).then((newKey) => {
-      proved.value = keyCode(newKey);
-    });
-  }, [held.key, proved]);
-  const code = proved.value;
-  if (!code) return null;
-  const letter = `Please enrol me in Commons Ledger. My code is ${code}`;
+function progressOf(access: Access | undefined, { publicKey }: DeviceKey): string {
+  const isForUs = (motion: Access["votes"][number]["motion"]) =>
+    motion.kind === "keepOnly" && equal(motion.key, publicKey);
+  if (access?.pending && isForUs(access.pending.motion))
+    return `Your guardians have agreed. Your account will open here at ${when(access.pending.due)}.`;
+  const backers = access?.votes.filter(({ motion }) => isForUs(motion)).length ?? 0;
+  return backers > 0
+    ? `The account is locked. ${counted(backers, "guardian")} agreed, and more must.`
+    : "Waiting. Your account will open here by itself.";
+}
+
+function Enrolment({ keyring, device }: { keyring: Keyring; device: DeviceKey }) {
+  useEvery(POLL_MILLIS, () => keyring.lookForAccount(device));
+  const letter = (code: string) => encodeURIComponent(`Please enrol me in Commons Ledger. My code is ${code}`);
   return (
-    <div class="columns">
-      <Card title="1. Back up your key">
-        <Backup keyring={keyring} />
-      </Card>
-      <Card title="2. Ask to be enrolled">
-        <p>
-          Give this code to your co-op's steward, or{" "}
-          <a href={`mailto:?subject=Enrolment&body=${encodeURIComponent(letter)}`}>send it by email</a>. It is no
-          secret.
-        </p>
-        <p>
-          <code class="code" data-testid="enrolment-code">
-            {code}
-          </code>
-        </p>
-        <p class="waiting">Waiting for your steward. Your account will open here by itself.</p>
-        <details>
-          <summary>I know my account number</summary>
-          <Form
-            button="Open my account"
-            quiet
-            onSubmit={(field) => keyring.claim(held, parseAccountName(field("account")))}
-          >
-            <Field label="Your account" name="account" />
-          </Form>
-        </details>
-      </Card>
-    </div>
+    <Card title="Ask to be enrolled" class="narrow">
+      <Loaded load={async () => keyCode(await provePossession(device))}>
+        {(code) => (
+          <>
+            <p>
+              Give this code to your co-op's steward, or{" "}
+              <a href={`mailto:?subject=Enrolment&body=${letter(code)}`}>send it by email</a>. It is no secret.
+            </p>
+            <p>
+              <code class="code" data-testid="enrolment-code">
+                {code}
+              </code>
+            </p>
+          </>
+        )}
+      </Loaded>
+      <p class="waiting">Waiting for your steward. Your account will open here by itself.</p>
+      <details>
+        <summary>I know my account number</summary>
+        <Form
+          button="Open my account"
+          quiet
+          onSubmit={(field) => keyring.askToJoin(parseAccountName(field("account")))}
+        >
+          <Field label="Your account" name="account" />
+        </Form>
+      </details>
+    </Card>
   );
 }

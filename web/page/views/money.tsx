@@ -1,128 +1,37 @@
-import { useSignal } from "@preact/signals";
-import {
-  type AnyEntry,
-  accountName,
-  equal,
-  MAX_AGE_MILLIS,
-  movementsOf,
-  type Operation,
-  parseAccountName,
-  parseKeyCode,
-  queries,
-} from "../../src/index.ts";
-import type { Keyring } from "../keyring.ts";
-import { Card, Field, Focused, Form, ReceiptButton, wholeNumber } from "../parts.tsx";
+import { type AnyEntry, accountName, movementsOf } from "../../src/index.ts";
+import { Card, Form, ReceiptButton } from "../parts.tsx";
 import { positionOf } from "../passbook.ts";
 import type { Session } from "../session.ts";
-import { credits, figure, operationWords, span, when } from "../words.ts";
-import { Backup } from "./joining.tsx";
+import { figure, when } from "../words.ts";
+import { Balance } from "./balance.tsx";
+import { OpenLink } from "./codes.tsx";
+import { OwnMandates } from "./mandates.tsx";
+import { Pay, Request } from "./pay.tsx";
+import { Steward } from "./steward.tsx";
 
-type Transfer = Operation & { kind: "transfer" };
-
-export function Money({ session, keyring }: { session: Session; keyring: Keyring }) {
+export function Money({ session }: { session: Session }) {
+  const { access } = session;
+  const isUnprotected = access?.keys.length === 1 && access.board.trustees.length === 0;
   return (
     <div class="columns">
       <div>
         <Balance session={session} />
-        {!keyring.isBackedUp.value && (
-          <Card title="Back up your key with your account's number">
-            <Backup keyring={keyring} />
-          </Card>
-        )}
-        <Pay session={session} />
-        {session.record?.steward && <Enrol session={session} />}
-      </div>
-      <Statement session={session} />
-    </div>
-  );
-}
-
-function Balance({ session }: { session: Session }) {
-  const { record } = session;
-  const reading = session.passbook.reading.value;
-  const age = reading ? Math.max(0, Date.now() - Number(reading.time)) : 0;
-  const isOld = age > MAX_AGE_MILLIS;
-  return (
-    <Card
-      title={
-        <>
-          Account <span data-testid="account">{accountName(session.account)}</span>
-        </>
-      }
-      class="balance"
-    >
-      <p class={isOld ? "amount faint" : "amount"} data-testid="balance">
-        {record ? credits(record.balance) : "…"}
-      </p>
-      {reading && (
-        <small>
-          {isOld ? <strong>Out of date: {span(age)} old.</strong> : "Checked."} True at {when(reading.time)}, position{" "}
-          {figure(reading.position)}.
-        </small>
-      )}
-      {record?.frozen && (
-        <p role="alert">
-          This account is frozen. It keeps its credits and can be paid, but cannot act. Ask your co-op.
-        </p>
-      )}
-      {record && !equal(record.key, session.key.publicKey) && (
-        <p role="alert">This account now has another key, so this browser can only look.</p>
-      )}
-    </Card>
-  );
-}
-
-function Pay({ session }: { session: Session }) {
-  const draft = useSignal<{ transfer: Transfer; coop: bigint } | undefined>(undefined);
-  const review = async (field: (name: string) => string) => {
-    const recipient = parseAccountName(field("recipient"));
-    const amount = wholeNumber(field("amount"), "The amount");
-    if (amount === 0n) throw new RangeError("The amount must be at least 1.");
-    if (recipient === session.account) throw new RangeError("That is your own account.");
-    const [payee, payer] = await session.connection.readAll([recipient, session.account].map(queries.account));
-    if (!payee?.value) throw new RangeError("There is no account with that number.");
-    const balance = payer?.value?.balance ?? 0n;
-    if (amount > balance) throw new RangeError(`You have only ${credits(balance)}.`);
-    draft.value = { transfer: { kind: "transfer", recipient, amount }, coop: payee.value.coop };
-  };
-  const close = () => {
-    draft.value = undefined;
-  };
-  const asked = draft.value;
-  return (
-    <Card title="Pay">
-      {asked ? (
-        <Focused>
-          <p>
-            <strong>{operationWords(asked.transfer)}</strong>, of co-op {String(asked.coop)}? A payment cannot be taken
-            back.
+        {isUnprotected && (
+          <p class="notice">
+            Only this device can open your account. <a href="#keys">Name guardians, or add a device</a>, in case you
+            lose it.
           </p>
-          <div class="row">
-            <Form button="Pay now" onSubmit={() => session.outbox.send(asked.transfer).then(close)} />
-            <Form button="Cancel" quiet onSubmit={close} />
-          </div>
-        </Focused>
-      ) : (
-        <Form button="Review" onSubmit={review}>
-          <div class="pair">
-            <Field label="To account" name="recipient" hint="Such as 1042-76" />
-            <Field label="Credits" name="amount" numeric />
-          </div>
-        </Form>
-      )}
-    </Card>
-  );
-}
-
-function Enrol({ session }: { session: Session }) {
-  const enrol = (field: (name: string) => string) =>
-    session.outbox.send({ kind: "enrol", newKey: parseKeyCode(field("code")) });
-  return (
-    <Card title="Enrol a member">
-      <Form button="Enrol" onSubmit={enrol}>
-        <Field label="Their code" name="code" hint="Paste it, rather than type it." />
-      </Form>
-    </Card>
+        )}
+        {!access?.board.areOfficers && <Pay session={session} />}
+        <Request session={session} />
+        {session.record?.steward && <Steward session={session} />}
+      </div>
+      <div>
+        <Statement session={session} />
+        <OpenLink title="Pay a request" />
+        {access && <OwnMandates session={session} access={access} />}
+      </div>
+    </div>
   );
 }
 

@@ -3,7 +3,6 @@ import type { Keyring } from "../keyring.ts";
 import { Card, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { connectTo, NodesField } from "./connect.tsx";
-import { Backup } from "./joining.tsx";
 
 export function Settings({
   connection,
@@ -15,12 +14,13 @@ export function Settings({
   session: Session | undefined;
 }) {
   const removeKey = () => {
-    if (!keyring.isBackedUp.value) throw new Error("Download your key first, or it would be gone for good.");
     const isWaiting = session?.outbox.errands.value.some(({ fate }) => fate.kind === "waiting");
     const warning = isWaiting ? " Something that you did is still waiting, and may yet happen." : "";
-    if (!confirm(`Remove your key and your receipts from this browser?${warning}`)) return;
-    keyring.shelf.clear();
-    location.reload();
+    return (
+      confirm(
+        `Remove your key and your receipts from this browser? Without another device or guardians, the account is lost for good.${warning}`,
+      ) && keyring.forget()
+    );
   };
   const toggleOthers = () => {
     connection.keepsToList = !connection.keepsToList;
@@ -33,9 +33,9 @@ export function Settings({
   return (
     <div class="columns">
       <div>
-        {keyring.held.value && (
+        {keyring.key.value && (
           <Card title="Your key">
-            <Backup keyring={keyring} />
+            <p>It was made for this browser, and cannot be copied out of it.</p>
             <Form button="Remove it from this browser" quiet onSubmit={removeKey} />
           </Card>
         )}

@@ -12,6 +12,7 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,9 +43,15 @@ final class UpCommand implements Task {
             description = "Node i serves HTTP on PORT + i (default: ${DEFAULT-VALUE}).")
     private int port;
 
+    @Option(
+            names = "--days-ahead",
+            paramLabel = "N",
+            description = "Set the nodes' clocks ahead, to try a recovery's delay or next month's rent. The ledger's time never goes back.")
+    private int daysAhead;
+
     @Override
     public void perform() throws IOException, InterruptedException {
-        var demo = new DemoNetwork(home.wallet());
+        var demo = new DemoNetwork(home.wallet(), Duration.ofDays(daysAhead));
         Optional<Genesis> existing = demo.genesis();
         List<NodeFolder> folders = existing.isPresent() ? resume(demo, existing.get()) : found(demo);
         try (var processes = new NodeProcesses(folders)) {

@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import java.time.Duration;
+
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
@@ -24,7 +26,7 @@ final class SmallNetwork implements AutoCloseable {
     SmallNetwork(Path folder) throws IOException {
         this.folder = folder;
         this.terminal = new Terminal(folder);
-        List<NodeFolder> all = new DemoNetwork(wallet()).found(Terminal.freePorts(4));
+        List<NodeFolder> all = new DemoNetwork(wallet(), Duration.ZERO).found(Terminal.freePorts(4));
         this.files = all.getFirst();
         all.forEach(each -> nodes.add(Node.start(NodeConfig.read(each.configFile()), false)));
         succeeds("balance bob --timeout 120 --node " + config().api());

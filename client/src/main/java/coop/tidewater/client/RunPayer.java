@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -74,19 +77,24 @@ public final class RunPayer {
     /**
      * The run as the ledger has it, or as it will begin, once it is checked that the rest can be paid.
      *
-     * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds would run out
+     * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds or a treasury's mandate would run out
      */
     public RunRecord check() {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
-        long balance = read(new Query.OfAccount(payer)).map(Account::balance).orElse(0L);
+        Reading<Account> account = client.readNewest(new Query.OfAccount(payer)).join();
+        long balance = account.value().map(Account::balance).orElse(0L);
+        long approved = account.value().map(found -> approvedCredits(found.accessAt(account.block().timeMillis()))).orElse(0L);
         RunRecord record = record();
         List<Operation.Transfer> rows = run.rows();
         int highest = 0;
         for (int row = 0; row < rows.size(); row++) {
             highest = rows.get(row).recipient() > rows.get(highest).recipient() ? row : highest;
-            if (record.unpaid().get(row / RunId.BATCH_ROWS)
-                    && (balance -= rows.get(row).amount()) < 0) {
+            long amount = record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
+            if ((balance -= amount) < 0) {
                 throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row);
+            }
+            if ((approved -= amount) < 0) {
+                throw new RunRefusedException(Verdict.NO_MANDATE, row);
             }
         }
         if (read(new Query.OfAccount(rows.get(highest).recipient())).isEmpty()) {
@@ -157,6 +165,17 @@ public final class RunPayer {
             listener.progress(paidRows);
             Thread.sleep(ThreadLocalRandom.current().nextLong(YIELD_MILLIS, 3 * YIELD_MILLIS));
         }
+    }
+
+    private long approvedCredits(Access access) {
+        if (!access.board().areOfficers()) {
+            return Long.MAX_VALUE;
+        }
+        return access.mandate(run.id().name()).orElse(null) instanceof Mandate.ForRun mandate
+                        && mandate.key().equals(key.publicKey())
+                        && mandate.run().equals(run.id())
+                ? mandate.credits()
+                : 0;
     }
 
     private RunRecord record() {

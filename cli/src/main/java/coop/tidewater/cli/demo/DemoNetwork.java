@@ -1,5 +1,7 @@
 package coop.tidewater.cli.demo;
 
+import java.time.Duration;
+
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.ledger.Founding;
@@ -34,8 +36,10 @@ public final class DemoNetwork {
 
     private final Wallet wallet;
     private final NetworkFolder folder;
+    private final Duration clockOffset;
 
-    public DemoNetwork(Wallet wallet) {
+    public DemoNetwork(Wallet wallet, Duration clockOffset) {
+        this.clockOffset = clockOffset;
         this.wallet = wallet;
         this.folder = new NetworkFolder(wallet.path());
     }
@@ -71,15 +75,16 @@ public final class DemoNetwork {
                     keys.get(id),
                     ports.api().get(id),
                     ports.peers().get(id),
-                    otherNodes(ports)));
+                    sharedSettings(ports)));
         }
         wallet.save(Wallet.Network.plain(genesis.hash(), ports.api()));
         return nodes;
     }
 
-    private static Map<String, String> otherNodes(Ports ports) {
+    private Map<String, String> sharedSettings(Ports ports) {
         return Map.of(
-                "other-nodes", ports.api().stream().map(api -> "http://" + api).collect(Collectors.joining(" ")));
+                "other-nodes", ports.api().stream().map(api -> "http://" + api).collect(Collectors.joining(" ")),
+                "clock-offset-millis", String.valueOf(clockOffset.toMillis()));
     }
 
     private Genesis foundState(Roster roster) throws IOException {
@@ -101,7 +106,7 @@ public final class DemoNetwork {
 
     /** The roster's addresses are fixed, so where a port has changed the nodes are told of a detour. */
     public List<NodeFolder> resume(Genesis genesis, Ports ports) throws IOException {
-        var extra = new HashMap<>(otherNodes(ports));
+        var extra = new HashMap<>(sharedSettings(ports));
         for (Seat seat : genesis.roster().seats()) {
             String address = ports.peers().get(seat.id()).toString();
             if (!address.equals(seat.address())) {

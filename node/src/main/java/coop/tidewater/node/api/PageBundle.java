@@ -13,7 +13,8 @@ import java.util.function.Function;
 public final class PageBundle {
     public enum Part {
         PAGE("index.html", ""),
-        WORKER("worker.js", "worker.js");
+        WORKER("worker.js", "worker.js"),
+        MANIFEST("manifest.json", "manifest.json");
 
         private final String fileName;
         private final String path;
@@ -43,7 +44,7 @@ public final class PageBundle {
 
     private PageBundle() {}
 
-    /** The same as {@code sha256sum index.html worker.js | sha256sum}, so that checking needs no program of ours. */
+    /** The same as {@code sha256sum index.html worker.js manifest.json | sha256sum}, so that checking needs no program of ours. */
     public static Hash hashOf(Function<Part, byte[]> contents) {
         var listing = new StringBuilder();
         for (Part part : Part.values()) {

@@ -35,6 +35,7 @@ final class Pages {
             return switch (target.path()) {
                 case "/" -> Http.whole(200, "text/html; charset=utf-8", PageBundle.Part.PAGE.contents());
                 case "/worker.js" -> Http.whole(200, "text/javascript", PageBundle.Part.WORKER.contents());
+                case "/manifest.json" -> Http.whole(200, Http.JSON, PageBundle.Part.MANIFEST.contents());
                 case "/openapi.json" -> resource("openapi.json", Http.JSON);
                 case "/metrics" -> metrics();
                 case "/health" -> okUnless(host.status(), NodeStatus.Phase.HALTED::equals);

@@ -46,7 +46,7 @@ public record NodeConfig(
         int uplinkMegabits,
         boolean sharesChecking,
         int eventMillis,
-        int clockOffsetMillis,
+        long clockOffsetMillis,
         long historyBytes,
         int snapshotBlocks) {
     public static final int DEFAULT_UPLINK_MEGABITS = 200;
@@ -74,8 +74,7 @@ public record NodeConfig(
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
                 settings.optional("checking", NodeConfig::isShared).orElse(true),
                 settings.optional("event-millis", wholeNumber(0, 300)).orElse(0),
-                settings.optional("clock-offset-millis", wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE))
-                        .orElse(0),
+                settings.optional("clock-offset-millis", Long::parseLong).orElse(0L),
                 settings.optional("history", NodeConfig::historyCalled).orElse(DEFAULT_HISTORY_BYTES),
                 settings.optional("snapshot-blocks", wholeNumber(1, 1 << 20))
                         .orElse(Cadence.STANDARD.blocksPerCheckpoint()));

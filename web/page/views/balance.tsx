@@ -1,0 +1,81 @@
+import { accountName, hasKey, MAX_AGE_MILLIS } from "../../src/index.ts";
+import { Card } from "../parts.tsx";
+import type { Session } from "../session.ts";
+import { credits, figure, span, when } from "../words.ts";
+
+export function Balance({ session }: { session: Session }) {
+  const { record, access } = session;
+  const reading = session.passbook.reading.value;
+  const age = reading ? Math.max(0, Date.now() - Number(reading.time)) : 0;
+  const isOld = age > MAX_AGE_MILLIS;
+  const remembered = !reading && session.connection.trouble.value && session.lastKnown;
+  const name = session.contacts.cardOf(session.account)?.name;
+  return (
+    <Card
+      title={
+        <>
+          {name && <bdi>{name}, </bdi>}
+          {name ? "account" : "Account"} <span data-testid="account">{accountName(session.account)}</span>
+        </>
+      }
+      class="balance"
+    >
+      {remembered ? (
+        <>
+          <p class="amount old" data-testid="last-balance">
+            {credits(remembered.balance)}
+          </p>
+          <small>
+            <strong>Offline.</strong> This was the balance when it was last checked, at {when(remembered.time)}.
+          </small>
+        </>
+      ) : (
+        <p class={isOld ? "amount old" : "amount"} data-testid="balance">
+          {record ? credits(record.balance) : "…"}
+        </p>
+      )}
+      {reading && (
+        <small>
+          {isOld ? <strong>Out of date: {span(age)} old.</strong> : "Checked."} True at {when(reading.time)}, position{" "}
+          {figure(reading.position)}.
+        </small>
+      )}
+      {record?.frozen && (
+        <p role="alert">
+          This account is frozen. It keeps its credits and can be paid, but cannot act. Ask your co-op.
+        </p>
+      )}
+      {access && !hasKey(access, session.key.publicKey) && (
+        <p role="alert">This device's key is no longer the account's, so it can only look.</p>
+      )}
+    </Card>
+  );
+}
+
+/** What the member must hear of, whatever they are looking at. */
+export function News({ session }: { session: Session }) {
+  const { arrived, access } = session;
+  return (
+    <div role="status">
+      {arrived.value > 0n && (
+        <p class="notice good row">
+          <strong class="grow">You have been paid {credits(arrived.value)}.</strong>
+          <button
+            type="button"
+            class="link"
+            onClick={() => {
+              arrived.value = 0n;
+            }}
+          >
+            Good
+          </button>
+        </p>
+      )}
+      {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
+        <p class="notice bad">
+          Somebody has asked to lock your account, or to change who can use it. <a href="#keys">See the vote</a>
+        </p>
+      )}
+    </div>
+  );
+}

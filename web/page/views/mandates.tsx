@@ -1,0 +1,183 @@
+/** Standing payments, and a treasury's runs. */
+import { useSignal } from "@preact/signals";
+import {
+  type Access,
+  accessOf,
+  accountName,
+  type Mandate,
+  monthOf,
+  nameOf,
+  parseAccountName,
+  payRun,
+  queries,
+} from "../../src/index.ts";
+import { Card, Choice, Field, FileField, Focused, Form } from "../parts.tsx";
+import type { Session } from "../session.ts";
+import { runOf, totalOf } from "../sheet.ts";
+import { counted, mandateWords, sentence } from "../words.ts";
+import { amountOf, type Payee, PayeeName, payeeOf } from "./pay.tsx";
+
+const STARTS = ["This month", "Next month"];
+
+interface Props {
+  readonly session: Session;
+  /** The payer: the member's own account, or a treasury that they are an officer of. */
+  readonly account: bigint;
+  readonly access: Access;
+}
+
+export function OwnMandates({ session, access }: Omit<Props, "account">) {
+  const { account } = session;
+  const isTreasury = access.board.areOfficers;
+  return (
+    <Card title={isTreasury ? "Approved payments" : "Monthly payments"}>
+      {isTreasury && <p>This is a treasury. It pays only what its officers have approved.</p>}
+      <MandateList session={session} account={account} access={access} />
+      {isTreasury ? (
+        <SendRun session={session} />
+      ) : (
+        <SetUpMonthly session={session} account={account} sender={session.key.publicKey} />
+      )}
+      <Collect session={session} />
+    </Card>
+  );
+}
+
+export function MandateList({ session, account, access }: Props) {
+  const isOwn = account === session.account;
+  return (
+    <ul class="lines wrapping" aria-label="Mandates">
+      {access.mandates.map((mandate) => (
+        <li key={nameOf(mandate)}>
+          <span class="grow">{sentence(mandateWords(mandate))}</span>
+          {isOwn && mandate.kind === "monthly" && mandate.nextMonth <= monthOf(session.time) && (
+            <Form
+              button="Pay this month's"
+              quiet
+              onSubmit={() => session.outbox.send({ ...mandate, kind: "collect", payer: account })}
+            />
+          )}
+          {isOwn !== access.board.areOfficers && (
+            <Form
+              button="Stop it"
+              quiet
+              onSubmit={() => session.vote(account, { kind: "cancel", name: nameOf(mandate) })}
+            />
+          )}
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+export function SetUpMonthly({ session, account, sender: key }: Omit<Props, "access"> & { sender: Uint8Array }) {
+  const draft = useSignal<{ payee: Payee; mandate: Mandate } | undefined>(undefined);
+  const review = async (field: (name: string) => string) => {
+    const [recipient, amount] = [parseAccountName(field("recipient")), amountOf(field("amount"))];
+    const nextMonth = monthOf(session.time) + BigInt(STARTS.indexOf(field("start")));
+    const mandate = {
+      kind: "monthly",
+      key,
+      name: field("name").normalize("NFC"),
+      recipient,
+      amount,
+      nextMonth,
+    } as const;
+    draft.value = { payee: await payeeOf(session, recipient), mandate };
+  };
+  const close = () => {
+    draft.value = undefined;
+  };
+  const asked = draft.value;
+  return asked ? (
+    <Focused>
+      <PayeeName payee={asked.payee} />
+      <p>They may collect {mandateWords(asked.mandate)}, until you stop it.</p>
+      <div class="row">
+        <Form
+          button="Allow it"
+          onSubmit={() => session.vote(account, { kind: "grant", mandate: asked.mandate }).then(close)}
+        />
+        <Form button="Cancel" quiet onSubmit={close} />
+      </div>
+    </Focused>
+  ) : (
+    <details>
+      <summary>Set up a monthly payment</summary>
+      <Form button="Review it" quiet onSubmit={review}>
+        <Field label="What it is" name="name" hint="Such as Rent. Anyone can read it." />
+        <div class="pair">
+          <Field label="Who collects it" name="recipient" />
+          <Field label="Each month" name="amount" numeric />
+        </div>
+        <Choice label="Starting" name="start" options={STARTS} />
+      </Form>
+    </details>
+  );
+}
+
+function Collect({ session }: { session: Session }) {
+  const collect = async (field: (name: string) => string) => {
+    const payer = parseAccountName(field("payer"));
+    const { value, time } = await session.connection.read(queries.account(payer));
+    const mandates = value ? accessOf(value, time).mandates : [];
+    const ours = mandates
+      .filter((each) => each.kind === "monthly")
+      .filter(({ recipient }) => recipient === session.account);
+    const due = ours.filter(({ nextMonth }) => nextMonth <= monthOf(time));
+    if (ours.length === 0) throw new RangeError(`${accountName(payer)} has no monthly payment to you.`);
+    if (due.length === 0) throw new RangeError(`Nothing is due from ${accountName(payer)} in this month.`);
+    for (const mandate of due) await session.outbox.send({ ...mandate, kind: "collect", payer });
+  };
+  return (
+    <details>
+      <summary>Collect a monthly payment</summary>
+      <Form button="Collect" quiet onSubmit={collect}>
+        <Field label="From account" name="payer" />
+      </Form>
+    </details>
+  );
+}
+
+const RunFields = () => (
+  <>
+    <Field label="The run's name" name="name" hint="Such as Wages, May. Each name is paid once." />
+    <FileField label="Its rows" name="rows" hint="A CSV file with the columns account and credits." />
+  </>
+);
+
+/** The run is made from the officer's own copy of the rows, so two votes add up only if their files agree. */
+export function ApproveRun({ session, account, access }: Props) {
+  const approve = async (field: (name: string) => string, data: FormData) => {
+    const run = await runOf(field("name"), data.get("rows") as File);
+    const mandate = { kind: "forRun", key: access.keys[0] as Uint8Array, run: run.id, credits: totalOf(run) } as const;
+    await session.vote(account, { kind: "grant", mandate });
+  };
+  return (
+    <details>
+      <summary>Approve a pay run</summary>
+      <Form button="Approve the run" quiet onSubmit={approve}>
+        <RunFields />
+      </Form>
+    </details>
+  );
+}
+
+function SendRun({ session }: { session: Session }) {
+  const report = useSignal("");
+  const send = async (field: (name: string) => string, data: FormData) => {
+    report.value = "";
+    const run = await runOf(field("name"), data.get("rows") as File);
+    await payRun(session.member, run, { onSetback: session.connection.once.onSetback });
+    report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length, "row")}.`;
+    await session.refresh();
+  };
+  return (
+    <Form button="Send the run" onSubmit={send}>
+      <RunFields />
+      <p class="good" role="status">
+        {report.value}
+      </p>
+    </Form>
+  );
+}

@@ -1,0 +1,126 @@
+/** What members hand each other as a link or a QR code, and the names in them (PROTOCOL.md, "Links and names"). */
+import { accessOf, hasKey } from "./access.ts";
+import { Reference } from "./actions.ts";
+import type { Client } from "./client.ts";
+import { isSignedBy, Key, Signature, type Signer, SigningKey } from "./crypto.ts";
+import type { Trying } from "./failover.ts";
+import { Member } from "./member.ts";
+import { NewKey, provePossession } from "./new-key.ts";
+import { queries } from "./queries.ts";
+import { Name } from "./run-id.ts";
+import {
+  concat,
+  type Decoded,
+  decode,
+  equal,
+  fixed,
+  list,
+  optional,
+  record,
+  text,
+  union,
+  varint,
+  where,
+} from "./wire.ts";
+
+const MARK = "#go/";
+/** More would make the QR code hard to scan, and a client finds others by itself. */
+const NODES_IN_LINK = 4;
+
+const PersonsName = where(
+  Name,
+  (name) => !/[\p{Cc}\u202a-\u202e\u2066-\u2069]/u.test(name),
+  "a name must be plain text",
+);
+
+/** A steward's word on whom an account belongs to. It is never on the ledger: its owner shows it to whom they like. */
+export const NameCard = record({ name: PersonsName, steward: varint, key: Key, signature: Signature });
+export type NameCard = Decoded<typeof NameCard>;
+
+export const Link = union({
+  join: [1, { network: fixed(32), nodes: list(text), account: varint, seed: fixed(32), card: NameCard }],
+  pay: [2, { networkTag: fixed(4), account: varint, card: optional(NameCard), amount: varint, reference: Reference }],
+  device: [3, { account: varint, newKey: NewKey }],
+});
+export type Link = Decoded<typeof Link>;
+export type LinkOf<Kind> = Link & { kind: Kind };
+
+/** All of it is after the `#`, so the page's host never sees it. */
+export function formatLink(page: string, link: Link): string {
+  const base64 = btoa(String.fromCharCode(...Link.encode(link)));
+  return page + MARK + base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+}
+
+export function parseLink(written: string): Link {
+  try {
+    const base64 = (written.split(MARK)[1] as string).replace(/\s/g, "").replaceAll("-", "+").replaceAll("_", "/");
+    return decode(
+      Link,
+      Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)),
+    );
+  } catch {
+    throw new RangeError("That is not a link of this ledger, or a part of it is missing.");
+  }
+}
+
+const nameMessage = (client: Client, account: bigint, name: string) =>
+  concat(text.encode("commons/name/1"), client.verifier.network, varint.encode(account), PersonsName.encode(name));
+
+export async function attestName(
+  { client, account: steward, key }: Member,
+  account: bigint,
+  name: string,
+): Promise<NameCard> {
+  return { name, steward, key: key.publicKey, signature: await key.sign(nameMessage(client, account, name)) };
+}
+
+/** Whether a steward of the account's own co-op gave it that name, and is still a steward with that key. */
+export async function isNameOf(client: Client, account: bigint, card: NameCard, trying: Trying = {}): Promise<boolean> {
+  const [named, steward] = await client.readNewest([account, card.steward].map(queries.account), trying);
+  return (
+    steward?.value?.steward === true &&
+    !steward.value.frozen &&
+    steward.value.coop === named?.value?.coop &&
+    hasKey(accessOf(steward.value, steward.time), card.key) &&
+    isSignedBy(card.key, nameMessage(client, account, card.name), card.signature)
+  );
+}
+
+/** Opens an account for a key that only the link holds. Whoever opens the link first can take the account. */
+export async function inviteMember(
+  steward: Member,
+  name: string,
+  nodes: readonly string[],
+  trying: Trying = {},
+): Promise<LinkOf<"join">> {
+  PersonsName.encode(name);
+  const ticket = SigningKey.generate();
+  const { receipt } = await steward.act({ kind: "enrol", newKey: await provePossession(ticket) }, trying);
+  const { created: account, verdict } = receipt.inclusion.outcome;
+  if (account === undefined) throw new Error(`no account was opened: ${verdict}`);
+  const { network } = steward.client.verifier;
+  const card = await attestName(steward, account, name);
+  return { kind: "join", network, nodes: nodes.slice(0, NODES_IN_LINK), account, seed: ticket.revealSeed(), card };
+}
+
+/** Replaces the link's key by this one, so the link works once. After a failure it is safe to call it again with the same key. */
+export async function acceptInvitation(
+  client: Client,
+  { account, seed }: LinkOf<"join">,
+  key: Signer,
+  trying: Trying = {},
+): Promise<void> {
+  const ticket = new SigningKey(seed);
+  // An account with a second key or with guardians would leave whoever made the link a way back in.
+  const isOnlyKey = async ({ publicKey }: Signer) => {
+    const found = (await client.readNewest([queries.account(account)], trying))[0]?.value;
+    return found !== undefined && !found.extension && equal(found.key, publicKey);
+  };
+  if (await isOnlyKey(ticket)) {
+    await new Member(client, account, ticket).act(
+      { kind: "rotateKey", newKey: await provePossession(key, account) },
+      trying,
+    );
+  }
+  if (!(await isOnlyKey(key))) throw new Error("This link has been used already. Ask your steward for another.");
+}
