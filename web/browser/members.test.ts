@@ -87,6 +87,14 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await latecomer.press("Join");
   await expect(latecomer.page.getByRole("alert")).toContainText("has been used already");
 
+  // The command reads the page's links, and the page the command's.
+  expect(await network.commons("link", "show", request)).toContain(`"Bob's Bakery", asks for 12 credits`);
+  await latecomer.page.goto(
+    String((await network.commons("link", "invite", "Emil", "--as", "steward")).split("\n")[1]),
+  );
+  await latecomer.press("Join");
+  await expect(latecomer.card(/Emil/)).toContainText("0 credits");
+
   const blocks = await (await fetch(`${network.urls[0]}/v1/blocks?from=1`)).text();
   expect(blocks).toContain(Buffer.from("Two loaves").toString("hex"));
   for (const name of ["Dana", "Bakery"]) expect(blocks).not.toContain(Buffer.from(name).toString("hex"));
@@ -131,6 +139,7 @@ test("a name is not shown for another account, nor on a member's own word, nor o
     "does not hold",
   );
   await network.member("operator0", 4n).act({ kind: "dismissSteward", account: steward.account });
+  await alice.open("Account");
   await alice.pay(BOB, 1);
   await alice.saved();
   expect(await nameShown({})).toContain("does not hold");

@@ -55,7 +55,9 @@ export function statement(
 function concerns(entry: AnyEntry, account: bigint): boolean {
   if ("action" in entry && entry.action.signer === account) return true;
   if ("action" in entry && entry.action.operation.kind === "payBatch") return false;
-  return movementsOf(entry).some(({ payer, recipient }) => recipient === account && payer !== account);
+  return movementsOf(entry).some(
+    ({ payer, recipient }) => [payer, recipient].includes(account) && !("payment" in entry && payer === account),
+  );
 }
 
 /** Every action, payment and ruling after a position, in order, each exactly once, through any number of failing nodes, until stopped. */

@@ -95,7 +95,7 @@ export class Access {
   #leads(motion) {
     const [support, rivals] = [this.#support(motion), this.votes.filter((vote) => !same(vote.motion, motion))];
     if (rivals.length === 0 && this.votes.some(({ isOwn }) => isOwn)) return true;
-    const isMajority = 2 * support > this.board.trustees.length + 1;
+    const isMajority = 2 * support > this.board.trustees.length + this.votes.some(({ isOwn }) => isOwn);
     return support >= this.board.quorum && rivals.every((rival) => isMajority && support > this.#support(rival.motion));
   }
 }

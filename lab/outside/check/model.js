@@ -52,9 +52,10 @@ export class Model {
 
   #hindrance(signer, key, { kind, account, motion }, time) {
     const access = this.accessOf(signer, time);
-    const isOnItself = account === signer && (kind === 'recover' || (kind === 'vote' && !['grant', 'cancel'].includes(motion.kind)));
+    const isOnControl = kind === 'recover' || (kind === 'vote' && !['grant', 'cancel'].includes(motion.kind));
+    const isOnItself = isOnControl && account === signer;
     const isFirstObjection = isOnItself && motion?.kind === 'halt' && access && !access.votes.some((vote) => vote.isOwn && vote.key === key);
-    if (this.account(signer).isFrozen && !isFirstObjection) return 'frozen';
+    if (this.account(signer).isFrozen && !isFirstObjection && !(isOnControl && !isOnItself)) return 'frozen';
     return access?.keys.includes(key) && !access.empowers(key) && !isOnItself && 'locked';
   }
 

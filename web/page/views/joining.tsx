@@ -93,7 +93,10 @@ function NewDevice({
     <Card title={`Let this device into ${accountName(account)}`} class="narrow">
       <p>
         Scan this with a device that has your account. If you have lost that, show it to your guardians. This device is{" "}
-        <strong data-testid="device">{keyWords(device.publicKey)}</strong>.
+        <strong class="whole" data-testid="device">
+          {keyWords(device.publicKey)}
+        </strong>
+        .
       </p>
       <Loaded load={() => provePossession(device, account)}>
         {(newKey) => <Code link={{ kind: "device", account, newKey }} label="This device's link" />}

@@ -8,6 +8,7 @@ import {
   formatKeyFile,
   isLocked,
   isSameMotion,
+  type Motion,
   NO_BOARD,
   parseAccountName,
   provePossession,
@@ -100,6 +101,15 @@ function Devices({ session, account, access }: Props) {
           </li>
         ))}
       </ul>
+      {mayChange && access.keys.length > 1 && (
+        <Form
+          button="A device was stolen: keep only this one"
+          quiet
+          onSubmit={async () =>
+            session.outbox.send({ kind: "recover", account, newKey: await provePossession(session.key, account) })
+          }
+        />
+      )}
       {isReadable.value && (
         <p class="notice">
           This browser cannot hide its key from scripts. Use a newer one, and a page whose address begins with https.
@@ -194,6 +204,13 @@ function Votes({ session, account, access }: Props) {
   const { keys, board, votes, pending } = access;
   const voter = session.voterIn(access, account);
   const own = votes.filter((vote) => vote.voter === voter).map(({ motion }) => motion);
+  // A new key is taken only from its owner's own link, never from the ledger. And nobody should vote themselves out by a slip.
+  const mayAgree = (motion: Motion) =>
+    voter !== undefined &&
+    motion.kind !== "keepOnly" &&
+    ![...own, { kind: "halt" } as const, { kind: "revoke", key: session.key.publicKey } as const].some((each) =>
+      isSameMotion(each, motion),
+    );
   const nameOf = (place: bigint) => {
     const [key, trustee] = [keys[Number(place)], board.trustees[Number(place) - keys.length]];
     return place === voter ? "This device" : key ? `The device ${keyWords(key)}` : accountName(trustee?.account ?? 0n);
@@ -207,13 +224,7 @@ function Votes({ session, account, access }: Props) {
             <span class="grow">
               {nameOf(place)} votes to {motionWords(motion)}.
             </span>
-            {/* A new key is taken only from its owner's own link, never from the ledger. */}
-            {voter !== undefined &&
-              motion.kind !== "keepOnly" &&
-              motion.kind !== "halt" &&
-              !own.some((each) => isSameMotion(each, motion)) && (
-                <Form button="Agree" quiet onSubmit={() => session.vote(account, motion)} />
-              )}
+            {mayAgree(motion) && <Form button="Agree" quiet onSubmit={() => session.vote(account, motion)} />}
           </li>
         ))}
       </ul>
@@ -253,7 +264,8 @@ function Claim({ session, account, access }: Props) {
         hasClaimed ? (
           <>
             <p>
-              If anyone objects, show this to your guardians. This device is <strong>{keyWords(key.publicKey)}</strong>.
+              If anyone objects, show this to your guardians. This device is{" "}
+              <strong class="whole">{keyWords(key.publicKey)}</strong>.
             </p>
             <Code link={{ kind: "device", account, newKey }} label="This device's link" />
           </>

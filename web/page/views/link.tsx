@@ -76,8 +76,8 @@ function Invitation({ link }: { link: LinkOf<"join"> }) {
       class="narrow"
     >
       <p>
-        Your co-op has opened account <strong>{accountName(link.account)}</strong> for you. When you join, this device
-        makes a key of its own, and the link stops working. There is no password.
+        Your co-op has opened account <strong class="whole">{accountName(link.account)}</strong> for you. When you join,
+        this device makes a key of its own, and the link stops working. There is no password.
       </p>
       <p>Everything on the ledger is public, under your account's number. Your name is not on it.</p>
       <Form button="Join" onSubmit={join} />
@@ -86,7 +86,7 @@ function Invitation({ link }: { link: LinkOf<"join"> }) {
 }
 
 function Device({ session, link: { account, newKey } }: { session: Session; link: LinkOf<"device"> }) {
-  const device = <strong>{keyWords(newKey.key)}</strong>;
+  const device = <strong class="whole">{keyWords(newKey.key)}</strong>;
   const send = (operation: Parameters<Session["outbox"]["send"]>[0]) => async () => {
     await session.outbox.send(operation);
     location.hash = "keys";

@@ -44,6 +44,14 @@ final class Acting {
         return wallet().key(signer);
     }
 
+    /** For a command that does more than send one action. */
+    Session open() throws IOException {
+        if (signOnly) {
+            throw new CommandException("--sign-only is for a command that sends a single action");
+        }
+        return sending.online().openToSign(Patience.STANDARD);
+    }
+
     long signersAccount() {
         return wallet().account(signer);
     }

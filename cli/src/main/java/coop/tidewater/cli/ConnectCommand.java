@@ -1,11 +1,9 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,10 +31,7 @@ final class ConnectCommand implements Task {
     public void perform() throws IOException {
         Wallet wallet = home.wallet();
         var chosen = new Wallet.Network(Hash.fromHex(network), wallet.endpoints(nodes));
-        if (Files.exists(wallet.networkFile()) && !wallet.network().id().equals(chosen.id())) {
-            throw new CommandException(
-                    wallet.path() + " belongs to network " + wallet.network().id() + "; choose another --dir");
-        }
+        wallet.requireNoOtherThan(chosen.id());
         wallet.save(chosen);
         home.say("Saved in " + wallet.networkFile() + ". Try 'commons status'.");
     }

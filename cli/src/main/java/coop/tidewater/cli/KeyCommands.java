@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
@@ -10,6 +9,7 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +18,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "key", description = "Make, list and change keys.")
 final class KeyCommands {
+    static final String DEVICE_HELP =
+            "The link that a device's page shows, a key's code, or the name of a key of yours.";
+
     @Command(name = "new", description = "Make a key. A steward can then enrol it by its code.")
     void create(@Mixin Home home, @Parameters(paramLabel = "NAME") String name) throws IOException {
         home.say("The code of " + name + ", which is no secret, is "
@@ -31,7 +34,7 @@ final class KeyCommands {
             @Option(
                             names = "--for",
                             paramLabel = "ACCOUNT",
-                            description = "For 'key rotate' on this account, instead of for a new one.")
+                            description = "To act for this account, instead of for a new one.")
                     @Nullable
                     String account) {
         SigningKey secret = home.wallet().key(name).secret();
@@ -68,18 +71,26 @@ final class KeyCommands {
         }
     }
 
-    @Command(name = "rotate", description = "Hand your account to a new key. The old one stops working.")
-    void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
+    @Command(
+            name = "add",
+            description = "Let another device act for your account. 'commons access revoke' removes one.")
+    void add(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
             throws IOException {
+        admit(acting, key, Operation.AddKey::new);
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Replace your key by a new one. The old one stops working, and its mandates end.")
+    void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
+            throws IOException {
+        admit(acting, key, Operation.RotateKey::new);
+    }
+
+    private static void admit(Acting acting, String key, Function<NewKey, Operation> operation) throws IOException {
         Wallet wallet = acting.wallet();
         long account = acting.signersAccount();
-        NewKey newKey = wallet.newKeyFrom(key, secret -> NewKey.forRotation(secret, account));
-        if (!newKey.isForRotationOf(account)) {
-            throw new CommandException(
-                    "that code is not for this account; where the new key is, use 'commons key code NAME --for "
-                            + AccountName.of(account) + "'");
-        }
-        if (acting.perform(new Operation.RotateKey(newKey)).isPresent() && wallet.hasKey(key)) {
+        if (acting.perform(operation.apply(wallet.keyFor(account, key))).isPresent() && wallet.hasKey(key)) {
             wallet.link(wallet.key(key), account);
         }
     }

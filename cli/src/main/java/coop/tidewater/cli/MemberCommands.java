@@ -1,6 +1,7 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.cli.sheet.Sheet;
+import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
@@ -32,7 +33,10 @@ final class MemberCommands {
 
     private MemberCommands() {}
 
-    @Command(name = "account", aliases = "balance", description = "Show an account's balance and roles.")
+    @Command(
+            name = "account",
+            aliases = "balance",
+            description = "Show an account's balance, keys, guardians, mandates and roles.")
     static final class Show implements Task {
         @Mixin
         private Online online;
@@ -48,8 +52,9 @@ final class MemberCommands {
                 Account found = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
                 home.say(AccountName.of(number) + " has " + Words.credits(found.balance()) + " (proved at "
                         + session.asOf() + ").");
-                home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop()
-                        + ", with the key " + found.key());
+                home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop());
+                AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()))
+                        .forEach(line -> home.say("  " + line));
                 if (found.frozen()) {
                     home.say("  frozen: it can be paid, but cannot act");
                 }

@@ -46,7 +46,8 @@ final class UpCommand implements Task {
     @Option(
             names = "--days-ahead",
             paramLabel = "N",
-            description = "Set the nodes' clocks ahead, to try a recovery's delay or next month's rent. The ledger's time never goes back.")
+            description =
+                    "Set the nodes' clocks ahead, to try a recovery's delay or next month's rent. The ledger's time never goes back.")
     private int daysAhead;
 
     @Override

@@ -1,7 +1,5 @@
 package coop.tidewater.cli;
 
-import java.time.Duration;
-
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
@@ -9,6 +7,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,11 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -14,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Member {
     /** An action whose outcome is unknown is either applied within this time, or provably never. */
     public static final Duration LIFETIME = Duration.ofMinutes(10);
+
+    private static final int MAX_GAP = 1 << 20;
+    private static final SecureRandom DICE = new SecureRandom();
 
     private final Hash network;
     private final long account;
@@ -44,6 +49,15 @@ public final class Member {
 
     public Action sign(Operation operation) {
         long expiryMillis = clock.expiryAfter(LIFETIME);
-        return Action.sign(network, account, key, nextNumber.getAndIncrement(), expiryMillis, operation);
+        // A thief who holds another of the account's keys could keep taking its next number first.
+        int gap = operation instanceof Operation.Vote(long ward, Motion.Halt _) && ward == account
+                ? DICE.nextInt(MAX_GAP)
+                : 0;
+        return Action.sign(network, account, key, nextNumber.getAndAdd(gap + 1L) + gap, expiryMillis, operation);
+    }
+
+    /** For a steward: vouches for the name of an account of their co-op. Nothing is sent. */
+    public NameCard attest(long named, String name) {
+        return NameCard.attest(network, account, key, named, name);
     }
 }

@@ -2,7 +2,6 @@ package coop.tidewater.client;
 
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
-
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -83,13 +82,16 @@ public final class RunPayer {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
         Reading<Account> account = client.readNewest(new Query.OfAccount(payer)).join();
         long balance = account.value().map(Account::balance).orElse(0L);
-        long approved = account.value().map(found -> approvedCredits(found.accessAt(account.block().timeMillis()))).orElse(0L);
+        long approved = account.value()
+                .map(found -> approvedCredits(found.accessAt(account.block().timeMillis())))
+                .orElse(0L);
         RunRecord record = record();
         List<Operation.Transfer> rows = run.rows();
         int highest = 0;
         for (int row = 0; row < rows.size(); row++) {
             highest = rows.get(row).recipient() > rows.get(highest).recipient() ? row : highest;
-            long amount = record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
+            long amount =
+                    record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
             if ((balance -= amount) < 0) {
                 throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row);
             }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,23 @@ class AccessTest {
         assertThat(own(PHONE, PAYMENT)).contains(Verdict.DONE);
         assertThat(account().extended()).isEmpty();
         assertThat(account().usage().of(Quota.MEMORY)).isZero();
+    }
+
+    @Test
+    void neitherOneGuardianOfThreeNorAnOperatorWhoFreezesTheOthersBlocksARecovery() {
+        appointGuardians(5, 6, 7);
+        trustee(7, vote(Motion.HALT));
+        for (long guardian : List.of(5L, 6L)) {
+            enact(new Change.SetFrozen(guardian, true));
+            assertThat(trustee(guardian, PAYMENT)).isEmpty();
+            assertThat(trustee(guardian, recover(FRESH))).contains(Verdict.DONE);
+        }
+        town.pass(DELAY.toMillis());
+        assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
+        assertThat(IntStream.range(0, 200)
+                        .filter(_ -> trustee(5, vote(Motion.WITHDRAW)).isPresent()))
+                .as("a frozen account has only its reserve")
+                .hasSizeBetween(60, 90);
     }
 
     @Test

@@ -103,7 +103,8 @@ final class SimpleAccount {
         Set<Long> backers = backers(motion);
         List<Cast> against =
                 votes.stream().filter(vote -> !vote.motion.equals(motion)).toList();
-        boolean prevails = backers.size() > (trustees.size() + 1) / 2.0
+        int owners = votes.stream().anyMatch(vote -> isOwn(vote.party)) ? 1 : 0;
+        boolean prevails = backers.size() > (trustees.size() + owners) / 2.0
                 && against.stream().allMatch(vote -> backers(vote.motion).size() < backers.size());
         return !motion.equals(Motion.HALT)
                 && (against.isEmpty()

@@ -1,7 +1,5 @@
 package coop.tidewater.cli.demo;
 
-import java.time.Duration;
-
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.ledger.Founding;
@@ -19,6 +17,7 @@ import coop.tidewater.protocol.state.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -51,11 +51,7 @@ public final class PaySheet {
         this.wish = wish;
         this.folder = RunFolder.of(home.wallet(), wish.name());
         this.payer = session.accountOf(key);
-        this.run = new PaymentRun(
-                wish.name(),
-                sheet.rows().stream()
-                        .map(row -> (Operation.Transfer) row.operation())
-                        .toList());
+        this.run = sheet.asRun(wish.name());
     }
 
     /** It throws unless every row is paid, and the run was unfinished in the ledger or in this folder. */
@@ -166,7 +162,8 @@ public final class PaySheet {
             case NO_SUCH_ACCOUNT ->
                 "there is no account "
                         + AccountName.of(run.rows().get(refused.row()).recipient());
-            case NO_MANDATE -> "the officers have not approved this run, with these rows, for this key; see 'commons mandate run'";
+            case NO_MANDATE ->
+                "the officers have not approved this run, with these rows, for this key; see 'commons mandate run'";
             default -> "the credits of " + key.name() + " run out here";
         };
         String complaint = "  line " + sheet.rows().get(refused.row()).line() + ": " + problem;

@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Encoder;
@@ -52,6 +53,12 @@ public record Sheet(Path file, List<Row> rows) {
             throw new CommandException(file + " has no rows");
         }
         return sheet;
+    }
+
+    public PaymentRun asRun(String name) {
+        return new PaymentRun(
+                name,
+                rows.stream().map(row -> (Operation.Transfer) row.operation()).toList());
     }
 
     public boolean isOfPayments() {

@@ -51,7 +51,7 @@ public final class AccessWords {
 
     private static String of(Board board) {
         String names = board.trustees().stream()
-                .map(trustee -> AccountName.of(trustee.account()))
+                .map(trustee -> AccountName.of(trustee.account()) + " (key " + trustee.key() + ")")
                 .collect(Collectors.joining(", "));
         if (board.areOfficers()) {
             return "the officers " + names + ", of whom " + board.quorum() + " decide";

@@ -1,10 +1,12 @@
 package coop.tidewater.cli.user;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -97,10 +99,19 @@ public final class Session implements AutoCloseable {
         return find(new Query.OfGovernance(), "roster");
     }
 
+    public Access access(long account) {
+        return find(new Query.OfAccount(account), "account " + AccountName.of(account))
+                .accessAt(Objects.requireNonNull(lastRead).timeMillis());
+    }
+
     public Action sign(Wallet.Key key, Operation operation) throws IOException {
+        return member(key).sign(operation);
+    }
+
+    /** Good for one action. */
+    public Member member(Wallet.Key key) throws IOException {
         long account = accountOf(key);
-        return new Member(network, account, key.secret(), reserveNumbers(account, key, 1), client.clock())
-                .sign(operation);
+        return new Member(network, account, key.secret(), reserveNumbers(account, key, 1), client.clock());
     }
 
     public long accountOf(Wallet.Key key) {

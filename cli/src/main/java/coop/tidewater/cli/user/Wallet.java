@@ -3,6 +3,7 @@ package coop.tidewater.cli.user;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Discovery;
 import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.SharedLink;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.NewKey;
@@ -54,6 +55,13 @@ public record Wallet(Path path) {
                 settings.required("nodes", nodes -> endpoints(List.of(nodes.split("\\s+")))));
         settings.rejectUnread();
         return network;
+    }
+
+    /** It throws if the wallet belongs to another network. */
+    public void requireNoOtherThan(Hash id) {
+        if (Files.exists(networkFile()) && !network().id().equals(id)) {
+            throw new CommandException(path + " belongs to network " + network().id() + "; choose another --dir");
+        }
     }
 
     /** If it is there, its certificates are trusted for TLS instead of the usual authorities. */
@@ -171,6 +179,21 @@ public record Wallet(Path path) {
                     "the key " + text + " has an account already; make another with 'commons key new'");
         }
         return prove.apply(key(text).secret());
+    }
+
+    /** The same for a key that is to act for this account. It may also be a device's link, or a key here that acts for it already. */
+    public NewKey keyFor(long account, String text) {
+        NewKey newKey = text.contains(SharedLink.MARK) && SharedLink.parse(text) instanceof SharedLink.Device device
+                ? device.newKey()
+                : hasKey(text) && key(text).account().equals(Optional.of(account))
+                        ? NewKey.forRotation(key(text).secret(), account)
+                        : newKeyFrom(text, secret -> NewKey.forRotation(secret, account));
+        if (!newKey.isForRotationOf(account)) {
+            throw new CommandException(
+                    "that code is not for this account; where the new key is, use 'commons key code NAME --for "
+                            + AccountName.of(account) + "'");
+        }
+        return newKey;
     }
 
     /**

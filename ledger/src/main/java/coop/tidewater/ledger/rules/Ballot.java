@@ -66,7 +66,7 @@ final class Ballot {
         return voted.withVotes(voted.votes(), pending);
     }
 
-    /** Unopposed, the owner or a quorum of guardians is enough. Opposed, it takes a majority of the guardians and the owner. */
+    /** Unopposed, the owner or a quorum of guardians is enough. Opposed, it takes a majority of the guardians, and of the owner too unless the phone is lost. */
     private static boolean leads(Access access, Motion motion, List<Motion> all) {
         Board board = access.board();
         long support = support(access, motion);
@@ -78,9 +78,9 @@ final class Ballot {
         if (opposition == 0) {
             return isOwners(access, motion) || support >= board.quorum();
         }
-        return support > opposition
-                && support >= board.quorum()
-                && 2 * support > board.trustees().size() + 1;
+        boolean ownerVotes = access.votes().stream().anyMatch(vote -> !access.isTrustee(vote.voter()));
+        int voters = board.trustees().size() + (ownerVotes ? 1 : 0);
+        return support > opposition && support >= board.quorum() && 2 * support > voters;
     }
 
     /** The account's own keys count as one between them, since a thief can add more. */

@@ -37,6 +37,7 @@ public final class Charge {
     private final long signersMemoryBytes;
     private final boolean addsPage;
     private final boolean isFirstObjection;
+    private final boolean isFrozen;
 
     public Charge(
             Action action,
@@ -53,6 +54,7 @@ public final class Charge {
         this.coops = coop.usageAt(timeMillis);
         this.unarchived = coop.unarchived();
         this.signersMemoryBytes = Prices.signersMemoryBytes(action, signer, runs);
+        this.isFrozen = signer.frozen();
         this.isFirstObjection = Standing.isFirstObjection(action, signer, timeMillis);
         this.addsPage = signer.used().needsPageFor(action.number(), pages)
                 && signer.used().pageCount() < maxPages(budget);
@@ -93,6 +95,11 @@ public final class Charge {
     }
 
     private Optional<OverQuota> excess(boolean withOverdraft) {
+        if (isFrozen && Prices.isEssential(action.operation())) {
+            // It can still vote as a guardian, but from its own reserve: the freeze is there to spare its co-op's
+            // allowances.
+            return Optional.of(new OverQuota(Quota.RESERVE, false, 0));
+        }
         Quota usual = Prices.allowanceFor(action.operation());
         return memoryExcess()
                 .or(() -> excess(usual, false, withOverdraft))

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.NumberedAccount;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /** Whether an action with a good signature can take a position. All but {@link #OPEN} leave no trace in the order. */
 public enum Standing {
@@ -49,23 +50,28 @@ public enum Standing {
     }
 
     private static Standing ofKey(Action action, Account signer, long timeMillis) {
-        if (signer.extended().isEmpty()) {
-            return signer.frozen() ? FROZEN : action.key().equals(signer.key()) ? OPEN : WRONG_KEY;
+        if (signer.extended().isEmpty() && !signer.frozen()) {
+            return action.key().equals(signer.key()) ? OPEN : WRONG_KEY;
         }
         Access access = signer.accessAt(timeMillis);
         if (!access.keys().contains(action.key())) {
             return signer.frozen() ? FROZEN : WRONG_KEY;
         }
-        boolean mayAct = !signer.frozen() && (access.empowers(action.key()) || isOnOwnAccess(action));
-        return mayAct || isFirstObjection(action, signer, timeMillis) ? OPEN : FROZEN;
+        OptionalLong ward = wardOf(action.operation());
+        // A freeze silences no guardian, or an operator could help a thief, or keep a member from recovering.
+        boolean mayAct = ward.equals(OptionalLong.of(action.signer()))
+                ? !signer.frozen() || isFirstObjection(action, signer, timeMillis)
+                : access.empowers(action.key()) && (!signer.frozen() || ward.isPresent());
+        return mayAct ? OPEN : FROZEN;
     }
 
-    private static boolean isOnOwnAccess(Action action) {
-        return switch (action.operation()) {
-            case Operation.Vote(long account, Motion motion) ->
-                account == action.signer() && !Motion.isOfMandate(motion);
-            case Operation.Recover recover -> recover.account() == action.signer();
-            default -> false;
+    /** The account on whose keys or board this is a vote. */
+    private static OptionalLong wardOf(Operation operation) {
+        return switch (operation) {
+            case Operation.Vote(long account, Motion motion)
+            when !Motion.isOfMandate(motion) -> OptionalLong.of(account);
+            case Operation.Recover recover -> OptionalLong.of(recover.account());
+            default -> OptionalLong.empty();
         };
     }
 

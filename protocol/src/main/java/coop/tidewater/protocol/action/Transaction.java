@@ -47,7 +47,7 @@ public sealed interface Transaction permits Action, Payment, Ruling {
         return isBy(account)
                 ? this instanceof Action
                 : outcome.succeeded()
-                        && credit().filter(credit -> credit.recipient() == account)
+                        && credit().filter(credit -> credit.recipient() == account || credit.payer() == account)
                                 .isPresent();
     }
 

@@ -1,0 +1,189 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.NameCard;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "link",
+        description = "Invite a member, join, vouch for a name, and ask for or make a payment, all by links.")
+final class LinkCommands {
+    private static final String PAGE_HELP = "Where members open the page (default: your first node).";
+
+    @Command(
+            name = "invite",
+            description = "As a steward, open an account, and print the link that takes it. It works once.")
+    void invite(
+            @Mixin Acting acting,
+            @Parameters(
+                            paramLabel = "NAME",
+                            description = "The member's, which you vouch for. It is not put on the ledger.")
+                    String name,
+            @Option(names = "--page", paramLabel = "URL", description = PAGE_HELP) @Nullable String page)
+            throws IOException {
+        try (Session session = acting.open()) {
+            var invitation = SharedLink.Invitation.issue(
+                    session.client(), session.member(acting.key()), name, addresses(acting.wallet()));
+            acting.home().say("Whoever opens this first gets account " + AccountName.of(invitation.account()) + ":");
+            print(acting.home(), invitation, page);
+        }
+    }
+
+    @Command(
+            name = "join",
+            description = "Take the account that a steward's link holds, with a new key. It needs no 'connect'.")
+    void join(
+            @Mixin Online online,
+            @Parameters(paramLabel = "LINK") String link,
+            @Parameters(paramLabel = "KEY", description = "A name for your key.") String name)
+            throws IOException {
+        if (!(SharedLink.parse(link) instanceof SharedLink.Invitation invitation)) {
+            throw new CommandException("that link is not an invitation");
+        }
+        Wallet wallet = online.home().wallet();
+        wallet.requireNoOtherThan(invitation.network());
+        if (!Files.exists(wallet.networkFile())) {
+            wallet.save(new Wallet.Network(invitation.network(), wallet.endpoints(invitation.nodes())));
+        }
+        Wallet.Key key = wallet.hasKey(name) ? wallet.key(name) : wallet.newKey(name);
+        if (key.account().filter(account -> account != invitation.account()).isPresent()) {
+            throw new CommandException("the key " + name + " has an account already; choose another name");
+        }
+        try (Session session = online.openToSign(Patience.STANDARD)) {
+            if (!invitation.accept(session.client(), key.secret())) {
+                throw new CommandException("this link has been used already; ask your steward for another");
+            }
+        }
+        wallet.link(key, invitation.account());
+        online.home()
+                .say("The key " + name + " speaks for " + AccountName.of(invitation.account())
+                        + ". Keep this link to your name, for 'link request':");
+        print(online.home(), request(wallet, invitation.account(), Optional.of(invitation.card()), 0, ""), null);
+    }
+
+    @Command(name = "name", description = "As a steward, vouch for the name of a member of your co-op.")
+    void name(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--page", paramLabel = "URL", description = PAGE_HELP) @Nullable String page)
+            throws IOException {
+        long number = acting.wallet().account(account);
+        NameCard card = NameCard.attest(
+                acting.wallet().network().id(),
+                acting.signersAccount(),
+                acting.key().secret(),
+                number,
+                name);
+        try (Session session = acting.open()) {
+            if (!card.isOf(number, session.client()).join()) {
+                throw new CommandException("only a steward of that account's co-op can vouch for its name");
+            }
+        }
+        print(acting.home(), request(acting.wallet(), number, Optional.of(card), 0, ""), page);
+    }
+
+    @Command(name = "request", description = "Print a link that asks for a payment.")
+    void request(
+            @Mixin Home home,
+            @Parameters(
+                            paramLabel = "ACCOUNT|LINK",
+                            description = "Who is to be paid: with their name, if you give the link to it.")
+                    String payee,
+            @Parameters(paramLabel = "CREDITS", arity = "0..1", defaultValue = "0") long amount,
+            @Option(names = "--reference", paramLabel = "TEXT", defaultValue = "") String reference,
+            @Option(names = "--page", paramLabel = "URL", description = PAGE_HELP) @Nullable String page) {
+        Wallet wallet = home.wallet();
+        var named = payee.contains(SharedLink.MARK)
+                ? requestIn(payee, wallet)
+                : request(wallet, wallet.account(payee), Optional.empty(), 0, "");
+        print(home, request(wallet, named.account(), named.card(), amount, reference), page);
+    }
+
+    @Command(name = "show", description = "Say what a request asks for, and check its name.")
+    void show(@Mixin Online online, @Parameters(paramLabel = "LINK") String link) throws IOException {
+        try (Session session = online.open()) {
+            online.home().say(describe(requestIn(link, online.home().wallet()), session));
+        }
+    }
+
+    @Command(name = "pay", description = "Pay a request. If it has a name, that must hold.")
+    void pay(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "LINK") String link,
+            @Parameters(
+                            paramLabel = "CREDITS",
+                            description = "What you agree to pay. If the request has an amount, they must be equal.")
+                    long amount)
+            throws IOException {
+        SharedLink.PaymentRequest request = requestIn(link, acting.wallet());
+        if (request.amount() != 0 && request.amount() != amount) {
+            throw new CommandException("the request is for " + Words.credits(request.amount()));
+        }
+        acting.perform(session -> {
+            acting.home().say(describe(request, session));
+            return new Operation.Transfer(request.account(), amount, request.reference());
+        });
+    }
+
+    private static String describe(SharedLink.PaymentRequest request, Session session) {
+        String account = AccountName.of(request.account());
+        int coop = session.find(new Query.OfAccount(request.account()), "account " + account)
+                .coop();
+        if (request.card()
+                .filter(card -> !card.isOf(request.account(), session.client()).join())
+                .isPresent()) {
+            throw new CommandException("the name in that link does NOT hold for " + account + ", of co-op " + coop);
+        }
+        return "%s asks for %s%s."
+                .formatted(
+                        request.card()
+                                .map(card ->
+                                        account + ", whom co-op " + coop + " vouches for as \"" + card.name() + "\",")
+                                .orElse(account + ", of co-op " + coop + " and with no name,"),
+                        request.amount() == 0 ? "any amount" : Words.credits(request.amount()),
+                        request.reference().isEmpty() ? "" : " for \"" + Words.harmless(request.reference()) + "\"");
+    }
+
+    private static SharedLink.PaymentRequest requestIn(String link, Wallet wallet) {
+        if (SharedLink.parse(link) instanceof SharedLink.PaymentRequest request
+                && request.networkTag()
+                        == SharedLink.PaymentRequest.tagOf(wallet.network().id())) {
+            return request;
+        }
+        throw new CommandException("that link is not a request for payment in this network");
+    }
+
+    private static SharedLink.PaymentRequest request(
+            Wallet wallet, long account, Optional<NameCard> card, long amount, String reference) {
+        return new SharedLink.PaymentRequest(
+                SharedLink.PaymentRequest.tagOf(wallet.network().id()), account, card, amount, reference);
+    }
+
+    private static List<String> addresses(Wallet wallet) {
+        return wallet.network().nodes().stream()
+                .map(node -> node.uri("").toString())
+                .toList();
+    }
+
+    private static void print(Home home, SharedLink link, @Nullable String page) {
+        home.say(link.format(page != null ? page : addresses(home.wallet()).getFirst() + "/"));
+    }
+}

@@ -1,0 +1,45 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.cli.user.AccessWords;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Operation;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the steps of every command that votes on an account's access. */
+final class Voting {
+    @Mixin
+    private Acting acting;
+
+    @Option(
+            names = "--for",
+            paramLabel = "ACCOUNT",
+            description = "The account that you are a guardian or an officer of (default: your own).")
+    private @Nullable String account;
+
+    Acting acting() {
+        return acting;
+    }
+
+    long ward() {
+        return account == null ? acting.signersAccount() : acting.wallet().account(account);
+    }
+
+    void vote(Function<Session, Motion> motion) throws IOException {
+        cast(session -> new Operation.Vote(ward(), motion.apply(session)));
+    }
+
+    /** A vote that is done may have changed nothing yet, so it shows where the account stands. */
+    void cast(Function<Session, Operation> vote) throws IOException {
+        if (acting.perform(vote).isPresent()) {
+            try (Session session = acting.open()) {
+                AccessWords.linesOf(session.access(ward()))
+                        .forEach(line -> acting.home().say("  " + line));
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Links, guardians, officers and mandates, by the command. One network serves all, since starting one takes longest. */
+@Timeout(300)
+class MembersTest {
+    @Test
+    void joinsPaysRecoversAndRunsATreasury(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            joinsByLinkAndIsPaidByRequest(network, folder);
+            collectsTheRentOnce(network);
+            recovers(network);
+            approvesARun(network, folder);
+        }
+    }
+
+    private static void joinsByLinkAndIsPaidByRequest(SmallNetwork network, Path folder) {
+        String invitation = lastLine(network.succeeds("link invite Dana --as steward"));
+        var elsewhere = new Terminal(folder);
+        String name = lastLine(elsewhere.succeeds("dana", "link join " + invitation + " dana"));
+        assertThat(elsewhere.fails("thief", "link join " + invitation + " thief"))
+                .contains("used already");
+
+        String request = lastLine(elsewhere.succeeds("dana", "link request " + name + " 12 --reference loaves"));
+        assertThat(network.fails("link pay " + request + " 13 --as alice")).contains("is for 12 credits");
+        assertThat(network.succeeds("link pay " + request + " 12 --as alice"))
+                .contains("vouches for as \"Dana\", asks for 12 credits for \"loaves\"");
+        assertThat(elsewhere.succeeds("dana", "balance dana")).contains("has 12 credits");
+        assertThat(network.fails("link name bob Landlord --as alice")).contains("only a steward");
+    }
+
+    private static void collectsTheRentOnce(SmallNetwork network) {
+        assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice"))
+                .contains("may pay 300 credits a month to 1-95");
+        assertThat(network.succeeds("mandate collect alice carol --as bob")).contains("All that was due is paid");
+        assertThat(network.succeeds("mandate collect alice --as alice")).contains("Nothing is due");
+        assertThat(network.succeeds("mandate cancel Rent --as alice")).doesNotContain("may pay");
+    }
+
+    private static void recovers(SmallNetwork network) {
+        network.succeeds("access guardians bob carol --delay 1 --as alice");
+        network.succeeds("key new tablet");
+        network.succeeds("key add tablet --as alice");
+        network.succeeds("pay bob 1 --as tablet");
+        network.succeeds("key new phone");
+        assertThat(network.succeeds("access recover phone --for alice --as bob"))
+                .contains("locked");
+        network.succeeds("access recover phone --for alice --as carol");
+        while (network.succeeds("account alice").contains("locked")) {
+            network.succeeds("pay carol 1 --as bob");
+        }
+        network.succeeds("key link phone alice");
+        network.succeeds("pay bob 1 --as phone");
+        assertThat(network.fails("pay bob 1 --as tablet")).contains("has another key");
+    }
+
+    private static void approvesARun(SmallNetwork network, Path folder) throws IOException {
+        Files.writeString(folder.resolve("wages.csv"), "account,credits\n1-95,70\n0-98,30\n");
+        network.succeeds("access officers bob carol --as steward");
+        assertThat(network.fails("pay bob 1 --as steward")).contains("no mandate");
+        network.succeeds("mandate run @/wages.csv --for steward --as bob");
+        assertThat(network.fails("pay @/wages.csv --as steward")).contains("have not approved");
+        network.succeeds("mandate run @/wages.csv --for steward --as carol");
+        assertThat(network.succeeds("pay @/wages.csv --as steward")).contains("2 of 2 rows done");
+    }
+
+    private static String lastLine(String output) {
+        return output.lines().toList().getLast();
+    }
+}

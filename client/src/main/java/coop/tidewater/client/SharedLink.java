@@ -1,0 +1,159 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+
+/** What members hand each other as a link or a QR code. All of it is after the {@code #}, so the page's host never sees it. */
+public sealed interface SharedLink {
+    String MARK = "#go/";
+
+    void encode(Encoder out);
+
+    /** @param page where the members' page is served */
+    default String format(String page) {
+        var out = new Encoder();
+        encode(out);
+        return page + MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    }
+
+    static SharedLink parse(String written) {
+        try {
+            String base64 =
+                    written.substring(written.indexOf(MARK) + MARK.length()).replaceAll("\\s", "");
+            return Decoder.whole(Base64.getUrlDecoder().decode(base64), SharedLink::decode);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedException e) {
+            throw new MalformedException("that is not a link of this ledger, or a part of it is missing");
+        }
+    }
+
+    private static SharedLink decode(Decoder in) {
+        return switch (in.octet()) {
+            case 1 -> Invitation.decode(in);
+            case 2 -> PaymentRequest.decode(in);
+            case 3 -> new Device(in.varint(), NewKey.decode(in));
+            default -> throw new MalformedException("a link is of an unknown kind");
+        };
+    }
+
+    /** An account that waits for its member. Whoever accepts it first has the account, so it is a secret until then. */
+    record Invitation(Hash network, List<String> nodes, long account, SigningKey ticket, NameCard card)
+            implements SharedLink {
+        /** More would make the QR code hard to scan, and a client finds others by itself. */
+        private static final int MAX_NODES = 4;
+
+        private static final int MAX_ADDRESS_BYTES = 300;
+        private static final int SEED_BYTES = 32;
+
+        /** Opens an account for a key that only the link holds. It blocks. */
+        public static Invitation issue(LedgerClient client, Member steward, String name, List<String> nodes) {
+            NameCard.requireName(name);
+            var ticket = SigningKey.generate();
+            Outcome outcome = client.submit(steward.sign(new Operation.Enrol(NewKey.forEnrolment(ticket))))
+                    .join()
+                    .outcome();
+            long account = outcome.created()
+                    .orElseThrow(
+                            () -> new IllegalStateException(outcome.verdict().reason()));
+            return new Invitation(
+                    client.verifier().network(),
+                    nodes.stream().limit(MAX_NODES).toList(),
+                    account,
+                    ticket,
+                    steward.attest(account, name));
+        }
+
+        /**
+         * Replaces the link's key by this one, and says whether the account is now this key's alone. It blocks. After a failure it
+         * is safe to call it again with the same key.
+         */
+        public boolean accept(LedgerClient client, SigningKey key) {
+            if (hasOnly(client, ticket)) {
+                Member member = client.member(account, ticket).join();
+                client.submit(member.sign(new Operation.RotateKey(NewKey.forRotation(key, account))))
+                        .join();
+            }
+            return hasOnly(client, key);
+        }
+
+        /** A second key or a guardian would leave whoever made the link a way back in. */
+        private boolean hasOnly(LedgerClient client, SigningKey key) {
+            return client.readNewest(new Query.OfAccount(account))
+                    .join()
+                    .value()
+                    .filter(found -> found.extended().isEmpty() && found.key().equals(key.publicKey()))
+                    .isPresent();
+        }
+
+        private static Invitation decode(Decoder in) {
+            return new Invitation(
+                    Hash.decode(in),
+                    in.list(MAX_NODES, node -> node.text(MAX_ADDRESS_BYTES)),
+                    in.varint(),
+                    SigningKey.fromSeed(in.raw(SEED_BYTES)),
+                    NameCard.decode(in));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            network.encode(out.octet(1));
+            card.encode(out.list(nodes, (node, list) -> list.text(node))
+                    .varint(account)
+                    .raw(ticket.seed()));
+        }
+    }
+
+    /** @param amount 0 if the payer chooses. Such a link is also how a name is handed on */
+    record PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference)
+            implements SharedLink {
+        public PaymentRequest {
+            MalformedException.require(
+                    amount >= 0
+                            && reference.getBytes(StandardCharsets.UTF_8).length
+                                    <= Operation.Transfer.MAX_REFERENCE_BYTES,
+                    "a request's amount is not negative, and its reference has at most "
+                            + Operation.Transfer.MAX_REFERENCE_BYTES + " bytes");
+        }
+
+        public static int tagOf(Hash network) {
+            return ByteBuffer.wrap(network.bytes()).getInt();
+        }
+
+        private static PaymentRequest decode(Decoder in) {
+            return new PaymentRequest(
+                    ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt(),
+                    in.varint(),
+                    in.flag() ? Optional.of(NameCard.decode(in)) : Optional.empty(),
+                    in.varint(),
+                    in.text(Operation.Transfer.MAX_REFERENCE_BYTES));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(2)
+                    .raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
+            out.varint(account).flag(card.isPresent());
+            card.ifPresent(found -> found.encode(out));
+            out.varint(amount).text(reference);
+        }
+    }
+
+    /** A key that asks to act for an account: for the owner to add, or for guardians to recover the account to. */
+    record Device(long account, NewKey newKey) implements SharedLink {
+        @Override
+        public void encode(Encoder out) {
+            newKey.encode(out.octet(3).varint(account));
+        }
+    }
+}
