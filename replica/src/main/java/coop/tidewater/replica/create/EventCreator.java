@@ -127,7 +127,8 @@ public final class EventCreator {
                     && tip.ref().packedSlot() > chosenSlots[creator]
                     && tip.round() >= oldestRound
                     && creator != self
-                    && tips.mayChoose(creator)) {
+                    && tips.mayChoose(creator)
+ && !pacer.isTooLate(tip)) {
                 parents.add(tip.ref());
             }
         }

@@ -16,6 +16,7 @@ import static coop.tidewater.replica.Tuning.UNCERTIFIED_ROUNDS;
 
 import coop.tidewater.hashgraph.Draft;
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.dag.Slowdown;
@@ -103,7 +104,7 @@ public final class Pacer {
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
         isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
         dueMillis = madeMillis
-                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * 3 / 2 : pace.heartbeatMillis());
+                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * coop.tidewater.replica.X.FILL / 100 : pace.heartbeatMillis());
         stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
         long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;
@@ -122,14 +123,14 @@ public final class Pacer {
         }
         long roundMillis =
                 Math.clamp(beat.lengthBefore(round) - LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
-        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (FIRST_STEP_SHARE * (double) roundMillis));
+        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (coop.tidewater.replica.X.FIRST / 100.0 * (double) roundMillis));
     }
 
     /** A stall must stop the graph, but no event that would help the round may be held back for long. */
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
         lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
-        if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
+        if (coop.tidewater.replica.X.SKIP > 0 && slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }
         boolean isStep = slot.isWitness() || (!hasEndorsedEnough && endorsesEnough(slot, draft));
@@ -146,7 +147,7 @@ public final class Pacer {
         long waitedMillis = clock.nowMillis() - beat.startOf(slot.round()).orElse(clock.nowMillis());
         return draft.endorsed() >= roster.supermajority()
                 && (draft.endorsed() >= tips.countFrom(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
-                        || waitedMillis >= usualRoundTripMillis);
+                        || waitedMillis >= usualRoundTripMillis * coop.tidewater.replica.X.WAIT / 100);
     }
 
     /**
@@ -181,10 +182,42 @@ public final class Pacer {
 
     void made(Slot slot, Draft draft) {
         madeMillis = clock.nowMillis();
+        boolean had = hasEndorsedEnough && !slot.isWitness();
         hasEndorsedEnough = endorsesEnough(slot, draft);
+        if (hasEndorsedEnough && !had) {
+            punctual.clear();
+            for (int creator = 0; creator < roster.size(); creator++) {
+                punctual.set(creator, tips.hasReached(creator, slot.round()) && !isLate(creator, slot.round()));
+            }
+        }
         if (slot.isWitness()) {
             beat.witnessMade(slot.creator(), slot.round(), madeMillis);
         }
+    }
+
+    private final java.util.BitSet punctual = new java.util.BitSet();
+
+    private boolean isLate(int creator, long round) {
+        return coop.tidewater.replica.X.MADE > 0 && beat.latenessMillis(creator, round) > coop.tidewater.replica.X.MADE;
+    }
+
+    /** Whether choosing it now could split the vote on its creator's witness. */
+    boolean isTooLate(Event tip) {
+        long round = guard.signedRound();
+        if (tip.round() < round || clock.nowMillis() > stepMillis + pace.eventMillis() / 2 || !isBusy) {
+            return false;
+        }
+        if (tip.round() > round) {
+            return graph.highestRound() > round + 1 ? false : isLate(tip.creator(), tip.round());
+        }
+        if (!hasEndorsedEnough) {
+            return isLate(tip.creator(), round)
+                    && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
+        }
+        return coop.tidewater.replica.X.CUT > 0
+                && punctual.cardinality() > roster.supermajority() + roster.size() / SEATS_PER_SPARE
+                && (!punctual.get(tip.creator())
+                        || (coop.tidewater.replica.X.CUT > 1 && beat.sinceStartMillis(tip) > coop.tidewater.replica.X.CUT));
     }
 
     public void sweep(long medianRoundTripMillis) {

@@ -82,7 +82,7 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> coop.tidewater.replica.X.LAST > 0 && peer.roundTripMillis() > coop.tidewater.replica.X.LAST ? 0 : -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));

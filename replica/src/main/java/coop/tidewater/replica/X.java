@@ -1,0 +1,21 @@
+package coop.tidewater.replica;
+
+/** Switches for experiments. */
+public final class X {
+    private X() {}
+
+    public static int of(String name, int usual) {
+        return Integer.getInteger("x." + name, usual);
+    }
+
+    public static final int CUT = of("cut", 0);
+    public static final int MADE = of("made", 0);
+    public static final int SKIP = of("skip", 1);
+    public static final int BEAT = of("beat", 100);
+    public static final int FIRST = of("first", 44);
+    public static final int LAST = of("last", 0);
+    public static final int FILL = of("fill", 150);
+    public static final int PAUSE = of("pause", 100);
+    public static final int LOSS = of("loss", 100);
+    public static final int WAIT = of("wait", 100);
+}
