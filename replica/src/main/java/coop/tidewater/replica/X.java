@@ -8,6 +8,14 @@ public final class X {
         return Integer.getInteger("x." + name, usual);
     }
 
+    public static final int INV = of("inv", 15);
+    public static final int AGE = of("age", 8);
+    public static final int MOST = of("most", 16);
+    public static final int SEEK = of("seek", 0);
+    public static final int RELAY = of("relay", 1);
+    public static final int NEAR = of("near", 10);
+    public static final int DELAY = of("delay", 20);
+    public static final int ORDER = of("order", 0);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);

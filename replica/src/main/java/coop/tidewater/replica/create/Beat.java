@@ -22,12 +22,10 @@ final class Beat {
     private static final class Witnesses {
         final BitSet creators = new BitSet();
         final long[] madeMillis;
-        final long[] byCreator;
         int count;
 
         Witnesses(int rosterSize) {
             madeMillis = new long[rosterSize];
-            byCreator = new long[rosterSize];
         }
     }
 
@@ -60,7 +58,6 @@ final class Beat {
                 : queuedMillis - Math.ceilDiv(queuedMillis * LOOK_MILLIS, LATE_MILLIS);
         offsetsMillis[creator] = offsetMillis - queuedMillis;
         recentlyQueued = recentlyQueued << 1 | (queuedMillis > BEHIND_MILLIS ? 1 : 0);
-        newestMade[creator] = nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS);
         if (event.ref().index() == 0) {
             witnessMade(
                     creator,
@@ -79,25 +76,12 @@ final class Beat {
         Witnesses known = byRound.computeIfAbsent(round, _ -> new Witnesses(rosterSize));
         if (!known.creators.get(creator)) {
             known.creators.set(creator);
-            known.byCreator[creator] = madeMillis;
             int place = known.count++;
             for (; place > 0 && known.madeMillis[place - 1] > madeMillis; place--) {
                 known.madeMillis[place] = known.madeMillis[place - 1];
             }
             known.madeMillis[place] = madeMillis;
         }
-    }
-
-    private final long[] newestMade = new long[2000];
-
-    long sinceStartMillis(coop.tidewater.protocol.event.Event tip) {
-        return newestMade[tip.creator()] - startOf(tip.round()).orElse(Long.MAX_VALUE / 2);
-    }
-
-    long latenessMillis(int creator, long round) {
-        OptionalLong start = startOf(round);
-        Witnesses known = byRound.get(round);
-        return start.isEmpty() || known == null || !known.creators.get(creator) ? 0 : known.byCreator[creator] - start.getAsLong();
     }
 
     void forgetBelow(long round) {

@@ -127,8 +127,7 @@ public final class EventCreator {
                     && tip.ref().packedSlot() > chosenSlots[creator]
                     && tip.round() >= oldestRound
                     && creator != self
-                    && tips.mayChoose(creator)
- && !pacer.isTooLate(tip)) {
+                    && tips.mayChoose(creator)) {
                 parents.add(tip.ref());
             }
         }

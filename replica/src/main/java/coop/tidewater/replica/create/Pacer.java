@@ -16,7 +16,6 @@ import static coop.tidewater.replica.Tuning.UNCERTIFIED_ROUNDS;
 
 import coop.tidewater.hashgraph.Draft;
 import coop.tidewater.hashgraph.Hashgraph;
-import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.dag.Slowdown;
@@ -170,6 +169,11 @@ public final class Pacer {
                 && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
+    /** Whether events are coming at the full pace, and this node knows the present. */
+    public boolean isKeepingUp() {
+        return isBusy && !beat.isBehind();
+    }
+
     /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
     public OptionalInt overdueIndex() {
         return isBusy
@@ -182,42 +186,10 @@ public final class Pacer {
 
     void made(Slot slot, Draft draft) {
         madeMillis = clock.nowMillis();
-        boolean had = hasEndorsedEnough && !slot.isWitness();
         hasEndorsedEnough = endorsesEnough(slot, draft);
-        if (hasEndorsedEnough && !had) {
-            punctual.clear();
-            for (int creator = 0; creator < roster.size(); creator++) {
-                punctual.set(creator, tips.hasReached(creator, slot.round()) && !isLate(creator, slot.round()));
-            }
-        }
         if (slot.isWitness()) {
             beat.witnessMade(slot.creator(), slot.round(), madeMillis);
         }
-    }
-
-    private final java.util.BitSet punctual = new java.util.BitSet();
-
-    private boolean isLate(int creator, long round) {
-        return coop.tidewater.replica.X.MADE > 0 && beat.latenessMillis(creator, round) > coop.tidewater.replica.X.MADE;
-    }
-
-    /** Whether choosing it now could split the vote on its creator's witness. */
-    boolean isTooLate(Event tip) {
-        long round = guard.signedRound();
-        if (tip.round() < round || clock.nowMillis() > stepMillis + pace.eventMillis() / 2 || !isBusy) {
-            return false;
-        }
-        if (tip.round() > round) {
-            return graph.highestRound() > round + 1 ? false : isLate(tip.creator(), tip.round());
-        }
-        if (!hasEndorsedEnough) {
-            return isLate(tip.creator(), round)
-                    && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
-        }
-        return coop.tidewater.replica.X.CUT > 0
-                && punctual.cardinality() > roster.supermajority() + roster.size() / SEATS_PER_SPARE
-                && (!punctual.get(tip.creator())
-                        || (coop.tidewater.replica.X.CUT > 1 && beat.sinceStartMillis(tip) > coop.tidewater.replica.X.CUT));
     }
 
     public void sweep(long medianRoundTripMillis) {

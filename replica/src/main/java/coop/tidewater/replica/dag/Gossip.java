@@ -24,6 +24,8 @@ import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayList;
+import java.util.Arrays;
+import coop.tidewater.replica.X;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,6 +55,10 @@ public final class Gossip {
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
 
+    private final long[] arrivedSlots;
+    private final long[] arrivedMillis;
+    private long inventoryMillis;
+    private long nearMillis;
     private long seekMillis;
 
     public Gossip(
@@ -74,6 +80,9 @@ public final class Gossip {
         this.clock = clock;
         this.counters = counters;
         this.signedRound = signedRound;
+        this.arrivedSlots = new long[roster.size()];
+        this.arrivedMillis = new long[roster.size()];
+        Arrays.fill(arrivedSlots, -1);
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
@@ -82,7 +91,7 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> coop.tidewater.replica.X.LAST > 0 && peer.roundTripMillis() > coop.tidewater.replica.X.LAST ? 0 : -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> coop.tidewater.replica.X.LAST > 0 && peer.roundTripMillis() > coop.tidewater.replica.X.LAST ? 0 : X.ORDER == 1 ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));
@@ -125,6 +134,43 @@ public final class Gossip {
         }
     }
 
+    public void arrived(EventRef event) {
+        if (event.packedSlot() > arrivedSlots[event.creator()]) {
+            arrivedSlots[event.creator()] = event.packedSlot();
+            arrivedMillis[event.creator()] = clock.nowMillis();
+        }
+    }
+
+    public long sendInventory() {
+        if (clock.nowMillis() >= inventoryMillis && X.INV > 0) {
+            inventoryMillis = clock.nowMillis() + X.INV;
+            Peer near = peers.choose(
+                    peer -> peer.roundTripMillis() <= nearMillis
+                            && tips.hasReached(roster.creatorOf(peer.id), graph.highestRound() - 1),
+                    _ -> 0);
+            if (near != null) {
+                long[] slots = Arrays.stream(arrivedSlots).filter(slot -> slot >= 0).toArray();
+                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), slots));
+            }
+        }
+        return X.INV > 0 ? inventoryMillis : Long.MAX_VALUE;
+    }
+
+    public void repair(int peer, Message.Inventory inventory) {
+        long dueMillis = clock.nowMillis() - peers.get(peer).roundTripMillis() / 2 - X.AGE;
+        int left = inventory.epoch() == roster.epoch() ? X.MOST : 0;
+        for (long slot : inventory.slots()) {
+            int creator = Slot.creatorOf(slot);
+            Event tip = left > 0 && creator < roster.size() && slot < arrivedSlots[creator] ? tips.of(creator) : null;
+            if (tip != null
+                    && tip.ref().packedSlot() > slot
+                    && !tips.isForker(creator)
+                    && (arrivedMillis[creator] <= dueMillis || tip.ref().packedSlot() < arrivedSlots[creator])) {
+                left = serve(peer, tip, false, true) ? left - 1 : 0;
+            }
+        }
+    }
+
     public void heardFrom(int creator) {
         relays.heardFrom(creator);
     }
@@ -140,6 +186,7 @@ public final class Gossip {
     }
 
     public void admitted(Event event) {
+        arrived(event.ref());
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
@@ -237,6 +284,7 @@ public final class Gossip {
 
     public void sweep() {
         quota.sweep();
+        nearMillis = peers.seated().stream().mapToLong(Peer::roundTripMillis).sorted().skip(peers.seated().size() * X.NEAR / 100).findFirst().orElse(0);
         sendNextStatus();
     }
 

@@ -26,6 +26,7 @@ public sealed interface Message
         permits CompactEvent,
                 Vouch,
                 Message.Pull,
+                Message.Inventory,
                 Message.ForkAlert,
                 Message.Status,
                 Message.Echo,
@@ -50,6 +51,7 @@ public sealed interface Message
     int VOUCH = 11;
     int FORK_ALERT = 12;
     int CERTIFIED = 13;
+    int INVENTORY = 14;
     int ASK_OFFER = 20;
     int ASK_EPOCHS = 22;
     int ASK_PIECE = 24;
@@ -71,6 +73,7 @@ public sealed interface Message
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new ForkAlert(ForkProof.decode(in));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, EventRequest::decode));
+            case INVENTORY -> new Inventory(in.varint(), decodeTips(in));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
             case FORWARD_BATCH ->
@@ -104,6 +107,14 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             out.octet(PULL).varint(epoch).list(wants, EventRequest::encode);
+        }
+    }
+
+    /** The newest slot of each creator that has reached the sender. The receiver sends what should have come by now. */
+    record Inventory(long epoch, long[] slots) implements Message {
+        @Override
+        public void encode(Encoder out) {
+            encodeTips(slots, out.octet(INVENTORY).varint(epoch));
         }
     }
 
