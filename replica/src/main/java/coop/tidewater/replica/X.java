@@ -16,6 +16,7 @@ public final class X {
     public static final int NEAR = of("near", 10);
     public static final int DELAY = of("delay", 20);
     public static final int ORDER = of("order", 0);
+    public static final int TELL = of("tell", -5);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);

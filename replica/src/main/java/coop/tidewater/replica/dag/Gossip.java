@@ -166,7 +166,7 @@ public final class Gossip {
                     && tip.ref().packedSlot() > slot
                     && !tips.isForker(creator)
                     && (arrivedMillis[creator] <= dueMillis || tip.ref().packedSlot() < arrivedSlots[creator])) {
-                left = serve(peer, tip, false, true) ? left - 1 : 0;
+                left = serve(peer, tip, EventRequest.Kind.ANY, true) ? left - 1 : 0;
             }
         }
     }
@@ -190,7 +190,7 @@ public final class Gossip {
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
-                serve(peer, event, false, true);
+                serve(peer, event, EventRequest.Kind.ANY, true);
             }
         }
     }
@@ -209,7 +209,7 @@ public final class Gossip {
                 continue;
             }
             Event event = request.isExact() ? graph.find(request.ref()) : graph.first(request.packedSlot());
-            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.isExact(), false)) {
+            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.kind(), false)) {
                 return;
             }
         }
@@ -222,22 +222,26 @@ public final class Gossip {
                 left--) {
             EventRef before = event.parents().getFirst();
             event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null && !serve(peer, event, false, true)) {
+            if (event != null && !serve(peer, event, EventRequest.Kind.ANY, true)) {
                 return;
             }
         }
     }
 
     /** An event of a round that is long certified holds up nobody but the one who asks, so it can wait. */
-    private boolean serve(int peer, Event event, boolean isFull, boolean isRelayed) {
+    private boolean serve(int peer, Event event, EventRequest.Kind form, boolean isRelayed) {
+        Message message = switch (form) {
+            case EXACTLY -> CompactEvent.whole(event);
+            case PARENTS -> new Message.Parents(event.ref(), event.parents().stream().map(EventRef::hash).toList());
+            default -> CompactEvent.bare(event);
+        };
         boolean canWait = event.round() < certifier.certifiedRound() - 1 || isOnlooker(peer);
         double mostWaitingBytes = sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
         if ((canWait && sendQueue.waitingBytes(Lane.OLD_EVENTS) > mostWaitingBytes)
                 || !peers.isConnected(peer)
-                || !quota.take(peer, CompactEvent.sizeBytes(event, isFull), isRelayed)) {
+                || !quota.take(peer, message.sizeBytes(), isRelayed)) {
             return false;
         }
-        CompactEvent message = isFull ? CompactEvent.whole(event) : CompactEvent.bare(event);
         if (canWait) {
             sendQueue.sendLater(Lane.OLD_EVENTS, peer, message);
         } else {

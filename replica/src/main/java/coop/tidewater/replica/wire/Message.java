@@ -1,5 +1,8 @@
 package coop.tidewater.replica.wire;
 
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Roster;
+
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
@@ -26,6 +29,7 @@ public sealed interface Message
         permits CompactEvent,
                 Vouch,
                 Message.Pull,
+                Message.Parents,
                 Message.Inventory,
                 Message.ForkAlert,
                 Message.Status,
@@ -52,6 +56,7 @@ public sealed interface Message
     int FORK_ALERT = 12;
     int CERTIFIED = 13;
     int INVENTORY = 14;
+    int PARENTS = 15;
     int ASK_OFFER = 20;
     int ASK_EPOCHS = 22;
     int ASK_PIECE = 24;
@@ -74,6 +79,7 @@ public sealed interface Message
             case FORK_ALERT -> new ForkAlert(ForkProof.decode(in));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, EventRequest::decode));
             case INVENTORY -> new Inventory(in.varint(), decodeTips(in));
+            case PARENTS -> new Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
             case FORWARD_BATCH ->
@@ -115,6 +121,20 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             encodeTips(slots, out.octet(INVENTORY).varint(epoch));
+        }
+    }
+
+    /** The hashes of an event's parents, for a peer that holds it bare and cannot tell which events its slots mean. */
+    record Parents(EventRef child, List<Hash> hashes) implements Message {
+        @Override
+        public long sizeBytes() {
+            return PACKET_BYTES + (long) hashes.size() * Hash.BYTES;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            child.encode(out.octet(PARENTS));
+            out.list(hashes, Hash::encode);
         }
     }
 
