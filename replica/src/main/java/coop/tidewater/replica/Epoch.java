@@ -149,6 +149,12 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         }
     }
 
+    void receive(int peer, Message.Inventory inventory) {
+        if (inventory.epoch() == roster.epoch()) {
+            buffer.compare(peer, inventory.slots());
+        }
+    }
+
     void receive(int peer, Message.Status status) {
         if (status.epoch() == roster.epoch()) {
             buffer.compare(peer, status.tips());
@@ -174,7 +180,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     @Override
     public void arrived(int sender, CompactEvent event) {
         int seat = roster.seat(event.ref().creator()).id();
-        gossip.arrived(event.ref());
         if (seat != sender && coop.tidewater.replica.X.RELAY > 0) {
             gossip.cameByAnother(sender, event.ref());
         }
@@ -271,10 +276,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         // First, since the next event's payload is chosen by this view, and the last one may be of another epoch.
         long forwardMillis = mempool.tick(view);
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
-        if (pacer.isKeepingUp() && blockSync.isCurrent()) {
-            next = Math.min(next, gossip.sendInventory());
-        }
-        if (coop.tidewater.replica.X.SEEK > 0) pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
+        next = Math.min(next, gossip.announce());
         handOverOrdered();
         return Math.min(Math.min(next, forwardMillis), buffer.tick(blockSync.isNear()));
     }

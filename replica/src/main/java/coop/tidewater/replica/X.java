@@ -8,22 +8,23 @@ public final class X {
         return Integer.getInteger("x." + name, usual);
     }
 
-    public static final int INV = of("inv", 15);
-    public static final int AGE = of("age", 8);
-    public static final int MOST = of("most", 16);
+    public static final int INV = of("inv", 8);
+    public static final int AGE = of("age", 0);
+    public static final int MOST = of("most", 2);
     public static final int SEEK = of("seek", 0);
     public static final int RELAY = of("relay", 1);
     public static final int NEAR = of("near", 10);
     public static final int DELAY = of("delay", 20);
     public static final int ORDER = of("order", 0);
     public static final int TELL = of("tell", -5);
+    public static final int KEEP = of("keep", 1);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);
-    public static final int BEAT = of("beat", 100);
+    public static final int BEAT = of("beat", 90);
     public static final int FIRST = of("first", 44);
-    public static final int LAST = of("last", 0);
-    public static final int FILL = of("fill", 150);
+    public static final int LAST = of("last", 1);
+    public static final int FILL = of("fill", 200);
     public static final int PAUSE = of("pause", 100);
     public static final int LOSS = of("loss", 100);
     public static final int WAIT = of("wait", 100);

@@ -169,21 +169,6 @@ public final class Pacer {
                 && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
-    /** Whether events are coming at the full pace, and this node knows the present. */
-    public boolean isKeepingUp() {
-        return isBusy && !beat.isBehind();
-    }
-
-    /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
-    public OptionalInt overdueIndex() {
-        return isBusy
-                        && guard.isOpen()
-                        && clock.nowMillis() > stepMillis
-                        && clock.nowMillis() > madeMillis + LOOK_MILLIS
-                ? OptionalInt.of(hasEndorsedEnough ? 1 : 0)
-                : OptionalInt.empty();
-    }
-
     void made(Slot slot, Draft draft) {
         madeMillis = clock.nowMillis();
         hasEndorsedEnough = endorsesEnough(slot, draft);

@@ -55,9 +55,8 @@ public final class Gossip {
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
 
-    private final long[] arrivedSlots;
-    private final long[] arrivedMillis;
-    private long inventoryMillis;
+    private boolean hasNews;
+    private long announceMillis;
     private long nearMillis;
     private long seekMillis;
 
@@ -80,9 +79,6 @@ public final class Gossip {
         this.clock = clock;
         this.counters = counters;
         this.signedRound = signedRound;
-        this.arrivedSlots = new long[roster.size()];
-        this.arrivedMillis = new long[roster.size()];
-        Arrays.fill(arrivedSlots, -1);
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
@@ -91,7 +87,7 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> coop.tidewater.replica.X.LAST > 0 && peer.roundTripMillis() > coop.tidewater.replica.X.LAST ? 0 : X.ORDER == 1 ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> X.LAST > 0 && !(keepsUp(peer) && (X.LAST < 2 || tips.isHeeded(roster.creatorOf(peer.id)))) ? 1000 : X.ORDER == 1 ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));
@@ -108,67 +104,25 @@ public final class Gossip {
     }
 
     /**
-     * With no node to spare, a step needs every creator's event, and nothing that has come yet shows that one was lost. So when
-     * only a few are lacking, a near peer is asked for them on the chance that it has them.
+     * A lost packet holds up its connection for a round trip or more, and nothing else shows the gap until the next step's events
+     * come. So near peers are told the tips as they change, and pull what they lack. Returns when to call again.
      */
-    public void seekLastFew(long round, int index) {
-        if (clock.nowMillis() < seekMillis) {
-            return;
-        }
-        seekMillis = clock.nowMillis() + 2L * LOOK_MILLIS;
-        List<EventRequest> lacking = IntStream.range(0, roster.size())
-                .filter(creator -> tips.hasReached(creator, round - 1)
-                        && !tips.isForker(creator)
-                        && tips.slotOf(creator) < Slot.pack(creator, round, index))
-                .mapToObj(creator ->
-                        EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
-                .toList();
-        if (!lacking.isEmpty()
-                && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
-                && tips.roundAgeMillis() < SLOW_MILLIS) {
-            Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
-            if (near != null) {
-                sendQueue.send(near.id, new Message.Pull(roster.epoch(), lacking));
-                counters.add(Mark.EVENTS_PULLED, lacking.size());
-            }
-        }
-    }
-
-    public void arrived(EventRef event) {
-        if (event.packedSlot() > arrivedSlots[event.creator()]) {
-            arrivedSlots[event.creator()] = event.packedSlot();
-            arrivedMillis[event.creator()] = clock.nowMillis();
-        }
-    }
-
-    public long sendInventory() {
-        if (clock.nowMillis() >= inventoryMillis && X.INV > 0) {
-            inventoryMillis = clock.nowMillis() + X.INV;
+    public long announce() {
+        if (hasNews && clock.nowMillis() >= announceMillis) {
+            hasNews = false;
+            announceMillis = clock.nowMillis() + X.INV;
+            var inventory = new Message.Inventory(roster.epoch(), tips.slots());
+            for (int i = 0; i < X.MOST; i++) {
             Peer near = peers.choose(
-                    peer -> peer.roundTripMillis() <= nearMillis
-                            && tips.hasReached(roster.creatorOf(peer.id), graph.highestRound() - 1),
-                    _ -> 0);
-            if (near != null) {
-                long[] slots = Arrays.stream(arrivedSlots).filter(slot -> slot >= 0).toArray();
-                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), slots));
+                    peer -> (X.NEAR == 0 || peer.roundTripMillis() <= nearMillis) && keepsUp(peer), Peer::roundTripMillis);
+            if (near != null) sendQueue.send(near.id, inventory);
             }
         }
-        return X.INV > 0 ? inventoryMillis : Long.MAX_VALUE;
+        return hasNews ? announceMillis : Long.MAX_VALUE;
     }
 
-    public void repair(int peer, Message.Inventory inventory) {
-        long dueMillis = clock.nowMillis() - peers.get(peer).roundTripMillis() / 2 - X.AGE;
-        int left = inventory.epoch() == roster.epoch() ? X.MOST : 0;
-        for (long slot : inventory.slots()) {
-            int creator = Slot.creatorOf(slot);
-            Event tip = left > 0 && creator < roster.size() && slot < arrivedSlots[creator] ? tips.of(creator) : null;
-            if (tip != null
-                    && tip.ref().packedSlot() > slot
-                    && !tips.isForker(creator)
-                    && (arrivedMillis[creator] <= dueMillis || tip.ref().packedSlot() < arrivedSlots[creator])) {
-                left = serve(peer, tip, EventRequest.Kind.ANY, true) ? left - 1 : 0;
-            }
-        }
+    private boolean keepsUp(Peer peer) {
+        return tips.hasReached(roster.creatorOf(peer.id), graph.highestRound() - X.KEEP);
     }
 
     public void heardFrom(int creator) {
@@ -186,7 +140,7 @@ public final class Gossip {
     }
 
     public void admitted(Event event) {
-        arrived(event.ref());
+        hasNews = true;
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
