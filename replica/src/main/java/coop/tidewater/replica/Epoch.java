@@ -149,12 +149,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         }
     }
 
-    void receive(int peer, Message.Inventory inventory) {
-        if (inventory.epoch() == roster.epoch()) {
-            buffer.compare(peer, inventory.slots());
-        }
-    }
-
     void receive(int peer, Message.Status status) {
         if (status.epoch() == roster.epoch()) {
             buffer.compare(peer, status.tips());
@@ -180,6 +174,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     @Override
     public void arrived(int sender, CompactEvent event) {
         int seat = roster.seat(event.ref().creator()).id();
+        gossip.arrived(event.ref());
         if (seat != sender && coop.tidewater.replica.X.RELAY > 0) {
             gossip.cameByAnother(sender, event.ref());
         }

@@ -9,8 +9,8 @@ public final class X {
     }
 
     public static final int INV = of("inv", 8);
-    public static final int AGE = of("age", 0);
-    public static final int MOST = of("most", 2);
+    public static final int AGE = of("age", 20);
+    public static final int MOST = of("most", 4);
     public static final int SEEK = of("seek", 0);
     public static final int RELAY = of("relay", 1);
     public static final int NEAR = of("near", 10);
@@ -18,6 +18,7 @@ public final class X {
     public static final int ORDER = of("order", 0);
     public static final int TELL = of("tell", -5);
     public static final int KEEP = of("keep", 1);
+    public static final int HEED = of("heed", 1);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);

@@ -55,8 +55,10 @@ public final class Gossip {
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
 
-    private boolean hasNews;
-    private long announceMillis;
+    private final long[] arrivedSlots;
+    private final long[] arrivedMillis;
+    private long inventoryMillis;
+    private long newsMillis;
     private long nearMillis;
     private long seekMillis;
 
@@ -79,6 +81,9 @@ public final class Gossip {
         this.clock = clock;
         this.counters = counters;
         this.signedRound = signedRound;
+        this.arrivedSlots = new long[roster.size()];
+        this.arrivedMillis = new long[roster.size()];
+        Arrays.fill(arrivedSlots, -1);
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
@@ -87,7 +92,7 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> X.LAST > 0 && !(keepsUp(peer) && (X.LAST < 2 || tips.isHeeded(roster.creatorOf(peer.id)))) ? 1000 : X.ORDER == 1 ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> X.LAST > 0 && !(keepsUp(peer) && (X.LAST < 2 || tips.isHeeded(roster.creatorOf(peer.id)))) ? 1000 : X.ORDER == 1 || (X.ORDER == 3 && own.ref().index() == 0) || (X.ORDER == 4 && own.ref().index() > 0) ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));
@@ -103,22 +108,40 @@ public final class Gossip {
         return creator < 0 || tips.isForker(creator);
     }
 
-    /**
-     * A lost packet holds up its connection for a round trip or more, and nothing else shows the gap until the next step's events
-     * come. So near peers are told the tips as they change, and pull what they lack. Returns when to call again.
-     */
+    public void arrived(EventRef event) {
+        if (event.packedSlot() > arrivedSlots[event.creator()]) {
+            arrivedSlots[event.creator()] = event.packedSlot();
+            arrivedMillis[event.creator()] = clock.nowMillis();
+            newsMillis = clock.nowMillis();
+        }
+    }
+
     public long announce() {
-        if (hasNews && clock.nowMillis() >= announceMillis) {
-            hasNews = false;
-            announceMillis = clock.nowMillis() + X.INV;
-            var inventory = new Message.Inventory(roster.epoch(), tips.slots());
-            for (int i = 0; i < X.MOST; i++) {
+        if (clock.nowMillis() >= inventoryMillis && clock.nowMillis() - newsMillis < SWEEP_MILLIS) {
+            inventoryMillis = clock.nowMillis() + X.INV;
             Peer near = peers.choose(
                     peer -> (X.NEAR == 0 || peer.roundTripMillis() <= nearMillis) && keepsUp(peer), Peer::roundTripMillis);
-            if (near != null) sendQueue.send(near.id, inventory);
+            if (near != null) {
+                long[] slots = Arrays.stream(arrivedSlots).filter(slot -> slot >= 0).toArray();
+                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), slots));
             }
         }
-        return hasNews ? announceMillis : Long.MAX_VALUE;
+        return clock.nowMillis() < inventoryMillis ? inventoryMillis : Long.MAX_VALUE;
+    }
+
+    public void repair(int peer, Message.Inventory inventory) {
+        long dueMillis = clock.nowMillis() - peers.get(peer).roundTripMillis() / 2 - X.AGE;
+        int left = inventory.epoch() == roster.epoch() && !isOnlooker(peer) && tips.hasReached(roster.creatorOf(peer), graph.highestRound() - 2) ? X.MOST : 0;
+        for (long slot : inventory.slots()) {
+            int creator = Slot.creatorOf(slot);
+            Event tip = left > 0 && creator < roster.size() && slot < arrivedSlots[creator] ? tips.of(creator) : null;
+            if (tip != null
+                    && tip.ref().packedSlot() > slot
+                    && (X.HEED > 0 ? tips.isHeeded(creator) : !tips.isForker(creator))
+                    && (arrivedMillis[creator] <= dueMillis || tip.ref().packedSlot() < arrivedSlots[creator])) {
+                left = serve(peer, tip, EventRequest.Kind.ANY, true) ? left - 1 : 0;
+            }
+        }
     }
 
     private boolean keepsUp(Peer peer) {
@@ -140,7 +163,7 @@ public final class Gossip {
     }
 
     public void admitted(Event event) {
-        hasNews = true;
+        arrived(event.ref());
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {

@@ -94,7 +94,7 @@ final class MissingEvents {
 
     /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */
     void heardOf(long packedSlot, int holder) {
-        open(EventRequest.any(packedSlot), holder, X.AGE);
+        open(EventRequest.any(packedSlot), holder, SWEEP_MILLIS);
     }
 
     boolean hasRoomFor(int peer) {
