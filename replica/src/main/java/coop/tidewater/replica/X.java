@@ -19,6 +19,9 @@ public final class X {
     public static final int TELL = of("tell", -5);
     public static final int KEEP = of("keep", 1);
     public static final int HEED = of("heed", 1);
+    public static final int EVID = of("evid", 999);
+    public static final int LATE = of("late", 20);
+    public static final int BEHIND = of("behind", 1);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);

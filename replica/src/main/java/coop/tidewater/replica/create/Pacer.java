@@ -157,14 +157,14 @@ public final class Pacer {
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        if (start.isEmpty() && beat.isBehind()) {
+        if (start.isEmpty() && ((coop.tidewater.replica.X.BEHIND > 0 && beat.isBehind()) || beat.countOf(round) >= coop.tidewater.replica.X.EVID)) {
             start = beat.startOf(round - 1).stream()
                     .map(before -> before + lengthMillis)
                     .findAny();
         }
         long lateMillis = clock.nowMillis() - start.orElse(clock.nowMillis());
         return isBusy
-                && lateMillis > LATE_WITNESS_SHARE * (double) lengthMillis
+                && lateMillis > coop.tidewater.replica.X.LATE / 100.0 * (double) lengthMillis
                 && lateMillis < lengthMillis * 3 / 2
                 && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
