@@ -9,7 +9,7 @@ public final class X {
     }
 
     public static final int INV = of("inv", 8);
-    public static final int AGE = of("age", 20);
+    public static final int AGE = of("age", 8);
     public static final int MOST = of("most", 4);
     public static final int SEEK = of("seek", 0);
     public static final int RELAY = of("relay", 1);
@@ -22,6 +22,7 @@ public final class X {
     public static final int EVID = of("evid", 999);
     public static final int LATE = of("late", 20);
     public static final int BEHIND = of("behind", 1);
+    public static final int PACE = of("pace", 0);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);

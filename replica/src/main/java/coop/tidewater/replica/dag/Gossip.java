@@ -95,10 +95,7 @@ public final class Gossip {
                 .sorted(Comparator.comparingLong(peer -> X.LAST > 0 && !(keepsUp(peer) && (X.LAST < 2 || tips.isHeeded(roster.creatorOf(peer.id)))) ? 1000 : X.ORDER == 1 || (X.ORDER == 3 && own.ref().index() == 0) || (X.ORDER == 4 && own.ref().index() > 0) ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
-        sendQueue.broadcast(listeners, CompactEvent.bare(own));
-        if (vouch != null) {
-            sendQueue.broadcast(listeners, vouch);
-        }
+        sendQueue.push(listeners, vouch == null ? List.of(CompactEvent.bare(own)) : List.of(CompactEvent.bare(own), vouch));
         return listeners.length;
     }
 
