@@ -10,7 +10,7 @@ public final class X {
 
     public static final int INV = of("inv", 8);
     public static final int AGE = of("age", 8);
-    public static final int MOST = of("most", 4);
+    public static final int MOST = of("most", 10);
     public static final int SEEK = of("seek", 0);
     public static final int RELAY = of("relay", 1);
     public static final int NEAR = of("near", 10);
@@ -19,10 +19,11 @@ public final class X {
     public static final int TELL = of("tell", -5);
     public static final int KEEP = of("keep", 1);
     public static final int HEED = of("heed", 1);
-    public static final int EVID = of("evid", 999);
-    public static final int LATE = of("late", 20);
+    public static final int EVID = of("evid", 30);
+    public static final int LATE = of("late", 30);
     public static final int BEHIND = of("behind", 1);
-    public static final int PACE = of("pace", 0);
+    public static final int PACE = of("pace", 10);
+    public static final int ROOM = of("room", 150);
     public static final int CUT = of("cut", 0);
     public static final int MADE = of("made", 0);
     public static final int SKIP = of("skip", 1);
