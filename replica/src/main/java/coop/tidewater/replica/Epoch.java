@@ -174,8 +174,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     @Override
     public void arrived(int sender, CompactEvent event) {
         int seat = roster.seat(event.ref().creator()).id();
-        gossip.arrived(event.ref());
-        if (seat != sender && coop.tidewater.replica.X.RELAY > 0) {
+        if (seat != sender) {
             gossip.cameByAnother(sender, event.ref());
         }
         pacer.arrived(event, peers.get(seat).roundTripMillis());
@@ -271,7 +270,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         // First, since the next event's payload is chosen by this view, and the last one may be of another epoch.
         long forwardMillis = mempool.tick(view);
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
-        next = Math.min(next, gossip.announce());
+        pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
         handOverOrdered();
         return Math.min(Math.min(next, forwardMillis), buffer.tick(blockSync.isNear()));
     }

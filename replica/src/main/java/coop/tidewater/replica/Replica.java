@@ -146,8 +146,6 @@ public final class Replica {
             }
             case Message.ForkAlert alert -> epoch.buffer.alerted(peer, alert.proof());
             case Message.Pull pull -> epoch.gossip.serve(peer, pull);
-            case Message.Inventory inventory -> epoch.gossip.repair(peer, inventory);
-            case Message.Parents parents -> epoch.buffer.receive(peer, parents);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo ->
                 peers.get(peer)

@@ -35,7 +35,7 @@ record Noise(long scatterMicros, long restartMicros, double speedRatio, long wor
     Processor.Pauses pauses(int seats, RandomGenerator random) {
         return new Processor.Pauses(
                 () -> around(workPerPauseMicros, random),
-                () -> around((PAUSE_MICROS + seats * PAUSE_MICROS_PER_SEAT) * coop.tidewater.replica.X.PAUSE / 100, random));
+                () -> around(PAUSE_MICROS + seats * PAUSE_MICROS_PER_SEAT, random));
     }
 
     /** From half of the mean to one and a half times. */

@@ -247,7 +247,6 @@ final class SimulatedNode implements Effects, Port.Listener {
     @Override
     public void log(Event event) {
         replicaThread.charge(Costs.admitting(event));
-        Trace.logged(machine.id(), event, machine.nowMillis());
         machine.networkAdversary().logged(event);
         machine.middleman().logged(event);
         boolean isOwn = signer.hasJustSigned(event);

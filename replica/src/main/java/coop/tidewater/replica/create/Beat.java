@@ -84,11 +84,6 @@ final class Beat {
         }
     }
 
-    int countOf(long round) {
-        Witnesses known = byRound.get(round);
-        return known == null ? 0 : known.count;
-    }
-
     void forgetBelow(long round) {
         byRound.headMap(round).clear();
     }

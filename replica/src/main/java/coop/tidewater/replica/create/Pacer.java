@@ -103,7 +103,7 @@ public final class Pacer {
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
         isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
         dueMillis = madeMillis
-                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * coop.tidewater.replica.X.FILL / 100 : pace.heartbeatMillis());
+                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * 3 / 2 : pace.heartbeatMillis());
         stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
         long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;
@@ -122,14 +122,14 @@ public final class Pacer {
         }
         long roundMillis =
                 Math.clamp(beat.lengthBefore(round) - LOOK_MILLIS, 2L * pace.eventMillis(), 2L * tempo.eventMillis());
-        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (coop.tidewater.replica.X.FIRST / 100.0 * (double) roundMillis));
+        return start.getAsLong() + (hasEndorsedEnough ? roundMillis : (long) (FIRST_STEP_SHARE * (double) roundMillis));
     }
 
     /** A stall must stop the graph, but no event that would help the round may be held back for long. */
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
         lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : LOOK_MILLIS);
-        if (coop.tidewater.replica.X.SKIP > 0 && slot.isWitness() && wouldSplitTheVote(slot.round())) {
+        if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }
         boolean isStep = slot.isWitness() || (!hasEndorsedEnough && endorsesEnough(slot, draft));
@@ -146,7 +146,7 @@ public final class Pacer {
         long waitedMillis = clock.nowMillis() - beat.startOf(slot.round()).orElse(clock.nowMillis());
         return draft.endorsed() >= roster.supermajority()
                 && (draft.endorsed() >= tips.countFrom(slot.round() - 1) - roster.size() / SEATS_PER_SPARE
-                        || waitedMillis >= usualRoundTripMillis * coop.tidewater.replica.X.WAIT / 100);
+                        || waitedMillis >= usualRoundTripMillis);
     }
 
     /**
@@ -157,16 +157,26 @@ public final class Pacer {
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        if (start.isEmpty() && ((coop.tidewater.replica.X.BEHIND > 0 && beat.isBehind()) || beat.countOf(round) >= coop.tidewater.replica.X.EVID)) {
+        if (start.isEmpty() && beat.isBehind()) {
             start = beat.startOf(round - 1).stream()
                     .map(before -> before + lengthMillis)
                     .findAny();
         }
         long lateMillis = clock.nowMillis() - start.orElse(clock.nowMillis());
         return isBusy
-                && lateMillis > coop.tidewater.replica.X.LATE / 100.0 * (double) lengthMillis
+                && lateMillis > LATE_WITNESS_SHARE * (double) lengthMillis
                 && lateMillis < lengthMillis * 3 / 2
                 && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
+    }
+
+    /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
+    public OptionalInt overdueIndex() {
+        return isBusy
+                        && guard.isOpen()
+                        && clock.nowMillis() > stepMillis
+                        && clock.nowMillis() > madeMillis + LOOK_MILLIS
+                ? OptionalInt.of(hasEndorsedEnough ? 1 : 0)
+                : OptionalInt.empty();
     }
 
     void made(Slot slot, Draft draft) {

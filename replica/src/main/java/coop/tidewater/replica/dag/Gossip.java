@@ -24,8 +24,6 @@ import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayList;
-import java.util.Arrays;
-import coop.tidewater.replica.X;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,11 +53,6 @@ public final class Gossip {
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
 
-    private final long[] arrivedSlots;
-    private final long[] arrivedMillis;
-    private long inventoryMillis;
-    private long newsMillis;
-    private long nearMillis;
     private long seekMillis;
 
     public Gossip(
@@ -81,9 +74,6 @@ public final class Gossip {
         this.clock = clock;
         this.counters = counters;
         this.signedRound = signedRound;
-        this.arrivedSlots = new long[roster.size()];
-        this.arrivedMillis = new long[roster.size()];
-        Arrays.fill(arrivedSlots, -1);
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
@@ -92,10 +82,13 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> X.LAST > 0 && !(keepsUp(peer) && (X.LAST < 2 || tips.isHeeded(roster.creatorOf(peer.id)))) ? 1000 : X.ORDER == 1 || (X.ORDER == 3 && own.ref().index() == 0) || (X.ORDER == 4 && own.ref().index() > 0) ? peer.roundTripMillis() : X.ORDER == 2 ? 0 : -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis()))
                 .mapToInt(peer -> peer.id)
                 .toArray();
-        sendQueue.push(listeners, vouch == null ? List.of(CompactEvent.bare(own)) : List.of(CompactEvent.bare(own), vouch));
+        sendQueue.broadcast(listeners, CompactEvent.bare(own));
+        if (vouch != null) {
+            sendQueue.broadcast(listeners, vouch);
+        }
         return listeners.length;
     }
 
@@ -105,44 +98,31 @@ public final class Gossip {
         return creator < 0 || tips.isForker(creator);
     }
 
-    public void arrived(EventRef event) {
-        if (event.packedSlot() > arrivedSlots[event.creator()]) {
-            arrivedSlots[event.creator()] = event.packedSlot();
-            arrivedMillis[event.creator()] = clock.nowMillis();
-            newsMillis = clock.nowMillis();
+    /**
+     * With no node to spare, a step needs every creator's event, and nothing that has come yet shows that one was lost. So when
+     * only a few are lacking, a near peer is asked for them on the chance that it has them.
+     */
+    public void seekLastFew(long round, int index) {
+        if (clock.nowMillis() < seekMillis) {
+            return;
         }
-    }
-
-    public long announce() {
-        if (clock.nowMillis() >= inventoryMillis && clock.nowMillis() - newsMillis < SWEEP_MILLIS) {
-            inventoryMillis = clock.nowMillis() + X.INV;
-            Peer near = peers.choose(
-                    peer -> (X.NEAR == 0 || peer.roundTripMillis() <= nearMillis) && keepsUp(peer), Peer::roundTripMillis);
+        seekMillis = clock.nowMillis() + 2L * LOOK_MILLIS;
+        List<EventRequest> lacking = IntStream.range(0, roster.size())
+                .filter(creator -> tips.hasReached(creator, round - 1)
+                        && !tips.isForker(creator)
+                        && tips.slotOf(creator) < Slot.pack(creator, round, index))
+                .mapToObj(creator ->
+                        EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
+                .toList();
+        if (!lacking.isEmpty()
+                && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
+                && tips.roundAgeMillis() < SLOW_MILLIS) {
+            Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
             if (near != null) {
-                long[] slots = Arrays.stream(arrivedSlots).filter(slot -> slot >= 0).toArray();
-                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), slots));
+                sendQueue.send(near.id, new Message.Pull(roster.epoch(), lacking));
+                counters.add(Mark.EVENTS_PULLED, lacking.size());
             }
         }
-        return clock.nowMillis() < inventoryMillis ? inventoryMillis : Long.MAX_VALUE;
-    }
-
-    public void repair(int peer, Message.Inventory inventory) {
-        long dueMillis = clock.nowMillis() - peers.get(peer).roundTripMillis() / 2 - X.AGE;
-        int left = inventory.epoch() == roster.epoch() && !isOnlooker(peer) && tips.hasReached(roster.creatorOf(peer), graph.highestRound() - 2) ? X.MOST : 0;
-        for (long slot : inventory.slots()) {
-            int creator = Slot.creatorOf(slot);
-            Event tip = left > 0 && creator < roster.size() && slot < arrivedSlots[creator] ? tips.of(creator) : null;
-            if (tip != null
-                    && tip.ref().packedSlot() > slot
-                    && (X.HEED > 0 ? tips.isHeeded(creator) : !tips.isForker(creator))
-                    && (arrivedMillis[creator] <= dueMillis || tip.ref().packedSlot() < arrivedSlots[creator])) {
-                left = serve(peer, tip, EventRequest.Kind.ANY, true) ? left - 1 : 0;
-            }
-        }
-    }
-
-    private boolean keepsUp(Peer peer) {
-        return tips.hasReached(roster.creatorOf(peer.id), graph.highestRound() - X.KEEP);
     }
 
     public void heardFrom(int creator) {
@@ -160,11 +140,10 @@ public final class Gossip {
     }
 
     public void admitted(Event event) {
-        arrived(event.ref());
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
-                serve(peer, event, EventRequest.Kind.ANY, true);
+                serve(peer, event, false, true);
             }
         }
     }
@@ -183,7 +162,7 @@ public final class Gossip {
                 continue;
             }
             Event event = request.isExact() ? graph.find(request.ref()) : graph.first(request.packedSlot());
-            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.kind(), false)) {
+            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.isExact(), false)) {
                 return;
             }
         }
@@ -196,26 +175,22 @@ public final class Gossip {
                 left--) {
             EventRef before = event.parents().getFirst();
             event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null && !serve(peer, event, EventRequest.Kind.ANY, true)) {
+            if (event != null && !serve(peer, event, false, true)) {
                 return;
             }
         }
     }
 
     /** An event of a round that is long certified holds up nobody but the one who asks, so it can wait. */
-    private boolean serve(int peer, Event event, EventRequest.Kind form, boolean isRelayed) {
-        Message message = switch (form) {
-            case EXACTLY -> CompactEvent.whole(event);
-            case PARENTS -> new Message.Parents(event.ref(), event.parents().stream().map(EventRef::hash).toList());
-            default -> CompactEvent.bare(event);
-        };
+    private boolean serve(int peer, Event event, boolean isFull, boolean isRelayed) {
         boolean canWait = event.round() < certifier.certifiedRound() - 1 || isOnlooker(peer);
         double mostWaitingBytes = sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
         if ((canWait && sendQueue.waitingBytes(Lane.OLD_EVENTS) > mostWaitingBytes)
                 || !peers.isConnected(peer)
-                || !quota.take(peer, message.sizeBytes(), isRelayed)) {
+                || !quota.take(peer, CompactEvent.sizeBytes(event, isFull), isRelayed)) {
             return false;
         }
+        CompactEvent message = isFull ? CompactEvent.whole(event) : CompactEvent.bare(event);
         if (canWait) {
             sendQueue.sendLater(Lane.OLD_EVENTS, peer, message);
         } else {
@@ -262,7 +237,6 @@ public final class Gossip {
 
     public void sweep() {
         quota.sweep();
-        nearMillis = peers.seated().stream().mapToLong(Peer::roundTripMillis).sorted().skip(peers.seated().size() * X.NEAR / 100).findFirst().orElse(0);
         sendNextStatus();
     }
 

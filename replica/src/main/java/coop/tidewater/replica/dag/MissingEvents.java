@@ -21,7 +21,6 @@ import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
-import coop.tidewater.replica.X;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -315,10 +314,7 @@ final class MissingEvents {
         if (missing != null) {
             missing.asked.set(peer.id);
         }
-        boolean isHeldBare = request.isExact() && buffered.find(request) != null;
-        unsent.computeIfAbsent(peer.id, _ -> new ArrayList<>())
-                .add(isHeldBare ? EventRequest.parentsOf(request.ref()) : request);
-        if (X.TELL == peers.self()) System.out.println("ASK " + clock.nowMillis() + " " + request.kind() + " " + isHeldBare + " " + tips.isForker(Slot.creatorOf(request.packedSlot())) + " " + Slot.unpack(request.packedSlot()) + " " + request.hash().first() + " " + peer.id);
+        unsent.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(request);
         counters.add(request.isExact() ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
     }
 

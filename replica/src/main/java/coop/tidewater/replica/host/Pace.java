@@ -27,7 +27,7 @@ public record Pace(
     /** Every event costs every node a message and a signature check, so 300 nodes take 120 ms where four take 25. */
     public static int usualEventMillis(int rosterSize) {
 
-        return (int) Math.max(MIN_EVENT_MILLIS, 0.123 * coop.tidewater.replica.X.BEAT * Math.pow(rosterSize, 0.4));
+        return (int) Math.max(MIN_EVENT_MILLIS, 12.3 * Math.pow(rosterSize, 0.4));
     }
 
     public static Pace of(int rosterSize, int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking) {
@@ -35,7 +35,7 @@ public record Pace(
                 rosterSize,
                 eventMillis,
                 Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis),
-                coop.tidewater.replica.X.DELAY,
+                PULL_DELAY_MILLIS,
                 uplinkBytesPerSecond,
                 sharesChecking);
     }

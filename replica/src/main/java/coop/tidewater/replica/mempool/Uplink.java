@@ -57,7 +57,7 @@ public final class Uplink {
      */
     long roomBytes() {
         double share = PAYLOAD_SHARE * Math.max(link.share(), COMFORTABLE_SHARE);
-        return (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + coop.tidewater.replica.X.ROOM / 100.0 * perEvent(share));
+        return (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + 1.5 * perEvent(share));
     }
 
     void spend(long bytes) {

@@ -67,31 +67,6 @@ public final class SendQueue {
         effects.broadcast(peers, message);
     }
 
-    private record Push(int[] peers, List<Message> messages, long bytes) {}
-
-    private final Queue<Push> pushes = new ArrayDeque<>();
-    private double pushedUntilMillis;
-
-    public void push(int[] peers, List<Message> messages) {
-        long bytes = messages.stream().mapToLong(Message::sizeBytes).sum();
-        int burst = coop.tidewater.replica.X.PACE == 0 ? 9999 : (int) (1 + link.configuredBytesPerSecond() * 5 / 1000 / bytes);
-        for (int from = 0; from < peers.length; from += burst) {
-            int[] some = java.util.Arrays.copyOfRange(peers, from, Math.min(peers.length, from + burst));
-            pushes.add(new Push(some, messages, some.length * bytes));
-        }
-        sendPushes();
-    }
-
-    private long sendPushes() {
-        int ahead = coop.tidewater.replica.X.PACE == 0 ? 99999 : coop.tidewater.replica.X.PACE;
-        while (!pushes.isEmpty() && pushedUntilMillis <= clock.nowMillis() + ahead) {
-            Push next = pushes.remove();
-            next.messages.forEach(message -> broadcast(next.peers, message));
-            pushedUntilMillis = Math.max(pushedUntilMillis, clock.nowMillis()) + 950.0 * next.bytes / link.configuredBytesPerSecond();
-        }
-        return pushes.isEmpty() ? Long.MAX_VALUE : (long) pushedUntilMillis - ahead + 1;
-    }
-
     /** Answers to clients share the link, though they do not pass through here. */
     public void sentToClients(long bytes) {
         clientBytes.add(clock.nowMillis(), bytes);
@@ -142,8 +117,6 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
-        long due = sendPushes();
-        if (due < Long.MAX_VALUE) return due;
         while (!oldEvents.messages.isEmpty() || !sync.messages.isEmpty()) {
             double perSecond = spareBytesPerSecond();
             double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);

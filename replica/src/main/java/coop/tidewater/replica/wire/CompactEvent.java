@@ -134,14 +134,6 @@ public final class CompactEvent implements Message {
                 : null;
     }
 
-    /** Its whole form, if these are the hashes that its creator signed. */
-    public Optional<CompactEvent> with(List<Hash> parentHashes) {
-        var parents = new EventRef[Math.min(parentSlots.length, parentHashes.size())];
-        Arrays.setAll(parents, i -> new EventRef(parentSlots[i], parentHashes.get(i)));
-        return Optional.ofNullable(parents.length == parentSlots.length ? complete(parents) : null)
-                .map(CompactEvent::whole);
-    }
-
     /** The event, if the first that the graph holds in each parent's slot is the one that its creator signed. */
     public Optional<Event> completedFrom(Hashgraph graph) {
         var parents = new EventRef[parentSlots.length];

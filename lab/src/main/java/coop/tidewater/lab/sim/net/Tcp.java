@@ -56,7 +56,6 @@ final class Tcp {
      */
     static long stallMicros(int messageBytes, double loss, long roundTripMicros, RandomGenerator random) {
         long stallMicros = 0;
-        loss = loss * coop.tidewater.replica.X.LOSS / 100;
         for (int left = segments(messageBytes); left > 0; left--) {
             if (random.nextDouble() < loss) {
                 long timeoutMicros = roundTripMicros + TIMEOUT_SLACK_MICROS;
