@@ -173,11 +173,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
 
     @Override
     public void arrived(int sender, CompactEvent event) {
-        int seat = roster.seat(event.ref().creator()).id();
-        if (seat != sender) {
-            gossip.cameByAnother(sender, event.ref());
-        }
-        pacer.arrived(event, peers.get(seat).roundTripMillis());
+        gossip.arrived(sender, event.ref());
+        pacer.arrived(event, peers.get(roster.seat(event.ref().creator()).id()).roundTripMillis());
     }
 
     @Override
@@ -270,9 +267,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         // First, since the next event's payload is chosen by this view, and the last one may be of another epoch.
         long forwardMillis = mempool.tick(view);
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
-        pacer.overdueIndex().ifPresent(index -> gossip.seekLastFew(guard.signedRound(), index));
         handOverOrdered();
-        return Math.min(Math.min(next, forwardMillis), buffer.tick(blockSync.isNear()));
+        return Math.min(Math.min(next, forwardMillis), Math.min(gossip.sendInventory(), buffer.tick(blockSync.isNear())));
     }
 
     private void raiseFloor() {

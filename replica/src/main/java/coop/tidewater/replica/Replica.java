@@ -146,6 +146,8 @@ public final class Replica {
             }
             case Message.ForkAlert alert -> epoch.buffer.alerted(peer, alert.proof());
             case Message.Pull pull -> epoch.gossip.serve(peer, pull);
+            case Message.Parents parents -> epoch.buffer.receive(peer, parents);
+            case Message.Inventory inventory -> epoch.gossip.repair(peer, inventory);
             case Message.Status status -> receiveStatus(peer, status);
             case Message.Echo echo ->
                 peers.get(peer)
@@ -276,6 +278,7 @@ public final class Replica {
         }
         if (clock.nowMillis() >= sweepMillis) {
             sweepMillis = clock.nowMillis() + SWEEP_MILLIS;
+            peers.sweep();
             sendQueue.link().sweep(peers.reachSupermajority());
             snapshotSync.sweep();
             blockSync.sweep();

@@ -32,6 +32,9 @@ public final class Tuning {
     /** Choosing the best of a few finds a good peer without sending everyone to the same one. */
     public static final int CANDIDATES = 8;
 
+    /** One peer in this many counts as near. */
+    public static final int PEERS_PER_NEAR = 10;
+
     /** Each status costs an answer. This is twice what an honest node sends to all its peers together. */
     public static final int STATUSES_PER_SECOND = 2_000 / SWEEP_MILLIS;
 
@@ -148,17 +151,17 @@ public final class Tuning {
 
     // Making events.
 
-    /** How often a node that is ready for its next event looks whether it can take a step. */
+    /** How often a node that is ready for its next event looks whether it can take a step, and tells a near peer what has come. */
     public static final int LOOK_MILLIS = 8;
 
     /** A round's first step gets this share of it. The second needs more, to let late witnesses reach everyone. */
     public static final double FIRST_STEP_SHARE = 0.44;
 
-    /** A witness that would be later than this share of a round is not made. */
-    public static final double LATE_WITNESS_SHARE = 0.2;
+    /** A step that takes this many times the usual has an event before it, to carry payload. Sooner, that would hold the step up. */
+    public static final int LONGEST_GAP_STEPS = 2;
 
-    /** A node is behind with its inputs when most events have queued for this long. */
-    public static final int BEHIND_MILLIS = 25;
+    /** A witness that would be later than this share of a round is not made. */
+    public static final double LATE_WITNESS_SHARE = 0.3;
 
     /** One seat in this many is kept to spare, since a few nodes are always behind a lost packet. */
     public static final int SEATS_PER_SPARE = 30;

@@ -57,7 +57,7 @@ final class Forger implements Middleman {
         boolean isHistory = switch (message) {
             case CompactEvent compact -> !insider.isOwn(compact.ref());
             case Vouch _, Message.Share _, Message.ForwardBatch _, Message.Declined _, Message.ForkAlert _ -> false;
-            case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> false;
+            case Message.Pull _, Message.Inventory _, Message.Request _, Message.Status _, Message.Echo _ -> false;
             default -> true;
         };
         links.pass(peer, isHistory && insider.random().nextBoolean() ? altered(message, insider) : message);

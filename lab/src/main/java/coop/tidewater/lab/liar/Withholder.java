@@ -26,7 +26,7 @@ final class Withholder implements Middleman {
         boolean passes = switch (message) {
             case CompactEvent compact -> insider.isOwn(compact.ref()) && favoured.contains(peer);
             // These keep it up to date, and make it look worth asking.
-            case Message.Pull _, Message.Request _, Message.Status _, Message.Echo _ -> true;
+            case Message.Pull _, Message.Inventory _, Message.Request _, Message.Status _, Message.Echo _ -> true;
             default -> false;
         };
         if (passes) {

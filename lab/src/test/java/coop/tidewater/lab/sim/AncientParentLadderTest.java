@@ -145,7 +145,7 @@ class AncientParentLadderTest {
             if (above != null
                     && GANG.contains(event.creator())
                     && observer.nowMillis() - above.arrivedMillis() > PROMPT_MILLIS) {
-                wasPulledAhead.add(pulled.contains(EventRequest.exactly(above.ref())));
+                wasPulledAhead.add(pulled.contains(EventRequest.parentsOf(above.ref())));
             }
         }
 

@@ -93,15 +93,14 @@ class AncientParentTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            if (peer == LIAR && message instanceof CompactEvent compact) {
-                EventRequest whole = EventRequest.exactly(compact.ref());
-                if (compact.wholeEvent() == null) {
-                    unpulledSinceMillis.put(whole, observer.nowMillis());
-                    long ageMillis =
-                            observer.wallMillis() - compact.signed().header().timeMillis();
-                    crossed(compact.ref(), ageMillis - ROUND_TRIP_MILLIS / 2);
-                } else if (pulledMillis.containsKey(whole)) {
-                    crossed(compact.ref(), observer.nowMillis() - pulledMillis.get(whole) - ROUND_TRIP_MILLIS);
+            if (peer == LIAR && message instanceof CompactEvent compact && compact.wholeEvent() == null) {
+                unpulledSinceMillis.put(EventRequest.parentsOf(compact.ref()), observer.nowMillis());
+                long ageMillis = observer.wallMillis() - compact.signed().header().timeMillis();
+                crossed(compact.ref(), ageMillis - ROUND_TRIP_MILLIS / 2);
+            } else if (peer == LIAR && message instanceof CompactEvent whole) {
+                Long askedMillis = pulledMillis.get(EventRequest.parentsOf(whole.ref()));
+                if (askedMillis != null) {
+                    crossed(whole.ref(), observer.nowMillis() - askedMillis - ROUND_TRIP_MILLIS);
                 }
             }
             replica.pass(peer, message);

@@ -112,6 +112,8 @@ final class Specimens {
                                         new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
                                 0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), 1),
+                        new Message.Parents(event.ref(), List.of(Hash.ZERO)),
+                        new Message.Inventory(0, Event.slotsOf(event.parents())),
                         new Message.Echo(1),
                         new Message.ForwardBatch(1, event.payload().items()),
                         new Message.Declined(1),

@@ -282,9 +282,7 @@ public final class Certifier {
     private void passOn(CertifiedHeader block) {
         long height = block.header().height();
         IntStream.range(0, CANDIDATES / 2)
-                .mapToObj(_ -> peers.choose(
-                        peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height,
-                        Peer::roundTripMillis))
+                .mapToObj(_ -> peers.chooseNear(peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height))
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.create;
 
-import static coop.tidewater.replica.Tuning.BEHIND_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -35,9 +34,6 @@ final class Beat {
     /** For each creator, the least by which its events have arrived after the time that they state. */
     private final long[] offsetsMillis;
 
-    /** A bit for each of the last events to arrive. */
-    private int recentlyQueued;
-
     Beat(int rosterSize) {
         this.rosterSize = rosterSize;
         this.offsetsMillis = new long[rosterSize];
@@ -57,7 +53,6 @@ final class Beat {
                 ? 0
                 : queuedMillis - Math.ceilDiv(queuedMillis * LOOK_MILLIS, LATE_MILLIS);
         offsetsMillis[creator] = offsetMillis - queuedMillis;
-        recentlyQueued = recentlyQueued << 1 | (queuedMillis > BEHIND_MILLIS ? 1 : 0);
         if (event.ref().index() == 0) {
             witnessMade(
                     creator,
@@ -66,9 +61,9 @@ final class Beat {
         }
     }
 
-    /** Whether most of the last few events were held up, so that this node does not know the present yet. */
-    boolean isBehind() {
-        return Integer.bitCount(recentlyQueued) > Integer.SIZE / 2;
+    int witnessesOf(long round) {
+        Witnesses known = byRound.get(round);
+        return known == null ? 0 : known.count;
     }
 
     /** @param madeMillis by this node's clock */

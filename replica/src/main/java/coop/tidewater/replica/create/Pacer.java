@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.FIRST_STEP_SHARE;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_WITNESS_SHARE;
+import static coop.tidewater.replica.Tuning.LONGEST_GAP_STEPS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
@@ -103,7 +104,7 @@ public final class Pacer {
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
         isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
         dueMillis = madeMillis
-                + (isCrawling ? STALL_MILLIS : isBusy ? tempo.eventMillis() * 3 / 2 : pace.heartbeatMillis());
+                + (isCrawling ? STALL_MILLIS : isBusy ? LONGEST_GAP_STEPS * tempo.eventMillis() : pace.heartbeatMillis());
         stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
         long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;
@@ -152,12 +153,12 @@ public final class Pacer {
     /**
      * A witness that reaches only some nodes before their next witnesses splits their vote, and everyone waits for a longer
      * election. So a node that is late waits for the next round, if there are seats to spare and that round is not overdue.
-     * One whose inputs are queueing cannot know yet when the round began, and goes by the one before.
+     * Once a few witnesses show that the round has begun, and until half have shown when, it goes by the round before.
      */
     private boolean wouldSplitTheVote(long round) {
         long lengthMillis = Math.min(beat.lengthBefore(round - 1), LATE_MILLIS);
         OptionalLong start = beat.startOf(round);
-        if (start.isEmpty() && beat.isBehind()) {
+        if (start.isEmpty() && beat.witnessesOf(round) > roster.size() / SEATS_PER_SPARE) {
             start = beat.startOf(round - 1).stream()
                     .map(before -> before + lengthMillis)
                     .findAny();
@@ -167,16 +168,6 @@ public final class Pacer {
                 && lateMillis > LATE_WITNESS_SHARE * (double) lengthMillis
                 && lateMillis < lengthMillis * 3 / 2
                 && tips.countFrom(round - 1) > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
-    }
-
-    /** If the next step is overdue, the lowest index that it needs of others' events in this node's round. */
-    public OptionalInt overdueIndex() {
-        return isBusy
-                        && guard.isOpen()
-                        && clock.nowMillis() > stepMillis
-                        && clock.nowMillis() > madeMillis + LOOK_MILLIS
-                ? OptionalInt.of(hasEndorsedEnough ? 1 : 0)
-                : OptionalInt.empty();
     }
 
     void made(Slot slot, Draft draft) {

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.replica.wire.Message;
+
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -125,6 +127,13 @@ public final class EventBuffer {
         } else if (isSigned(sender, event)) {
             buffered.remove(copy);
             take(new BufferedEvent(event, sender, copy.sponsor, copy.arrivedMillis, copy.isOutOfTurn));
+        }
+    }
+
+    public void receive(int sender, Message.Parents parents) {
+        BufferedEvent copy = buffered.find(parents.child());
+        if (copy != null && copy.isWantedInFull) {
+            copy.event.with(parents.hashes()).ifPresent(whole -> receive(sender, whole));
         }
     }
 

@@ -21,6 +21,9 @@ import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.EventRequest.Kind;
+import java.util.Objects;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ public final class Gossip {
     private final Clock clock;
     private final Counters counters;
     private final LongSupplier signedRound;
+    private final Arrivals arrivals;
     private final Relays relays;
     private final ServeQuota quota;
 
@@ -53,7 +57,7 @@ public final class Gossip {
     /** Those whose turn for a status is still to come. */
     private final List<Peer> statusTurns = new ArrayList<>();
 
-    private long seekMillis;
+    private long inventoryMillis;
 
     public Gossip(
             Roster roster,
@@ -74,15 +78,16 @@ public final class Gossip {
         this.clock = clock;
         this.counters = counters;
         this.signedRound = signedRound;
+        this.arrivals = new Arrivals(roster.size(), clock);
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
 
-    /** The farthest go first, so that the upload and the journey overlap. Returns how many peers it went to. */
+    /** The farthest go first, so that the upload and the journey overlap, and those that make no events last. Returns how many peers it went to. */
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis()))
+                .sorted(Comparator.comparingLong(peer -> hasReached(peer, 1) ? -peer.roundTripMillis() : 1))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         sendQueue.broadcast(listeners, CompactEvent.bare(own));
@@ -98,29 +103,41 @@ public final class Gossip {
         return creator < 0 || tips.isForker(creator);
     }
 
+    private boolean hasReached(Peer peer, long roundsAgo) {
+        return !isOnlooker(peer.id) && tips.hasReached(roster.creatorOf(peer.id), graph.highestRound() - roundsAgo);
+    }
+
     /**
-     * With no node to spare, a step needs every creator's event, and nothing that has come yet shows that one was lost. So when
-     * only a few are lacking, a near peer is asked for them on the chance that it has them.
+     * A lost packet holds up its connection for a round trip or more, and only the next step's events would show the gap.
+     * So while events are coming, near peers are told again and again which have come. Returns when to call again.
      */
-    public void seekLastFew(long round, int index) {
-        if (clock.nowMillis() < seekMillis) {
+    public long sendInventory() {
+        if (clock.nowMillis() >= inventoryMillis && arrivals.quietMillis() < SWEEP_MILLIS) {
+            inventoryMillis = clock.nowMillis() + LOOK_MILLIS;
+            Peer near = peers.chooseNear(peer -> hasReached(peer, 1));
+            if (near != null) {
+                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), arrivals.slots()));
+            }
+        }
+        return clock.nowMillis() < inventoryMillis ? inventoryMillis : Long.MAX_VALUE;
+    }
+
+    /** A peer that lacks more than a few has not lost them, but is behind with its inputs. */
+    public void repair(int peer, Message.Inventory inventory) {
+        Peer asker = peers.get(peer);
+        if (inventory.epoch() != roster.epoch() || !hasReached(asker, FRESH_ROUNDS)) {
             return;
         }
-        seekMillis = clock.nowMillis() + 2L * LOOK_MILLIS;
-        List<EventRequest> lacking = IntStream.range(0, roster.size())
-                .filter(creator -> tips.hasReached(creator, round - 1)
-                        && !tips.isForker(creator)
-                        && tips.slotOf(creator) < Slot.pack(creator, round, index))
-                .mapToObj(creator ->
-                        EventRequest.any(Slot.pack(creator, round, tips.hasReached(creator, round) ? index : 0)))
-                .toList();
-        if (!lacking.isEmpty()
-                && lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE
-                && tips.roundAgeMillis() < SLOW_MILLIS) {
-            Peer near = peers.choose(peer -> tips.hasReached(roster.creatorOf(peer.id), round), Peer::roundTripMillis);
-            if (near != null) {
-                sendQueue.send(near.id, new Message.Pull(roster.epoch(), lacking));
-                counters.add(Mark.EVENTS_PULLED, lacking.size());
+        int left = roster.size() / SEATS_PER_SPARE + 1;
+        for (long slot : inventory.slots()) {
+            int creator = Slot.creatorOf(slot);
+            if (left > 0
+                    && creator < roster.size()
+                    && tips.slotOf(creator) > slot
+                    && arrivals.hasHeld(tips.slotOf(creator), asker.roundTripMillis() / 2 + LOOK_MILLIS)
+                    && tips.isHeeded(creator)) {
+                left = serve(peer, Objects.requireNonNull(tips.of(creator)), Kind.AFTER) ? left - 1 : 0;
+                counters.add(Mark.EVENTS_REPAIRED);
             }
         }
     }
@@ -129,9 +146,11 @@ public final class Gossip {
         relays.heardFrom(creator);
     }
 
-    /** A peer other than its creator was the first to send this event. */
-    public void cameByAnother(int sender, EventRef event) {
-        if (event.round() >= certifier.certifiedRound()
+    /** A new event has come, well signed and paid for. */
+    public void arrived(int sender, EventRef event) {
+        arrivals.add(event);
+        if (roster.creatorOf(sender) != event.creator()
+                && event.round() >= certifier.certifiedRound()
                 && !tips.isForker(event.creator())
                 && relays.shouldAskFor(event.creator())) {
             sendQueue.send(sender, new Message.Pull(roster.epoch(), List.of(EventRequest.after(event))));
@@ -140,10 +159,11 @@ public final class Gossip {
     }
 
     public void admitted(Event event) {
+        arrivals.add(event.ref());
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
             quota.sawPayload(event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
-                serve(peer, event, false, true);
+                serve(peer, event, Kind.AFTER);
             }
         }
     }
@@ -153,16 +173,16 @@ public final class Gossip {
             if (pull.epoch() != roster.epoch() || Slot.creatorOf(request.packedSlot()) >= roster.size()) {
                 return;
             }
-            if (request.kind() == EventRequest.Kind.AFTER) {
+            if (request.kind() == Kind.AFTER) {
                 relays.lease(Slot.creatorOf(request.packedSlot()), peer);
                 continue;
             }
-            if (request.kind() == EventRequest.Kind.BEFORE) {
+            if (request.kind() == Kind.BEFORE) {
                 serveChainBefore(peer, graph.find(request.ref()));
                 continue;
             }
             Event event = request.isExact() ? graph.find(request.ref()) : graph.first(request.packedSlot());
-            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.isExact(), false)) {
+            if (event != null && request.isMetBy(event.ref()) && !serve(peer, event, request.kind())) {
                 return;
             }
         }
@@ -175,22 +195,26 @@ public final class Gossip {
                 left--) {
             EventRef before = event.parents().getFirst();
             event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null && !serve(peer, event, false, true)) {
+            if (event != null && !serve(peer, event, Kind.BEFORE)) {
                 return;
             }
         }
     }
 
     /** An event of a round that is long certified holds up nobody but the one who asks, so it can wait. */
-    private boolean serve(int peer, Event event, boolean isFull, boolean isRelayed) {
+    private boolean serve(int peer, Event event, Kind asked) {
+        Message message = switch (asked) {
+            case EXACTLY -> CompactEvent.whole(event);
+            case PARENTS -> new Message.Parents(event.ref(), event.parents().stream().map(EventRef::hash).toList());
+            default -> CompactEvent.bare(event);
+        };
         boolean canWait = event.round() < certifier.certifiedRound() - 1 || isOnlooker(peer);
         double mostWaitingBytes = sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
         if ((canWait && sendQueue.waitingBytes(Lane.OLD_EVENTS) > mostWaitingBytes)
                 || !peers.isConnected(peer)
-                || !quota.take(peer, CompactEvent.sizeBytes(event, isFull), isRelayed)) {
+                || !quota.take(peer, message.sizeBytes(), asked == Kind.AFTER || asked == Kind.BEFORE)) {
             return false;
         }
-        CompactEvent message = isFull ? CompactEvent.whole(event) : CompactEvent.bare(event);
         if (canWait) {
             sendQueue.sendLater(Lane.OLD_EVENTS, peer, message);
         } else {

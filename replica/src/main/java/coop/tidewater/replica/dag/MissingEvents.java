@@ -314,7 +314,9 @@ final class MissingEvents {
         if (missing != null) {
             missing.asked.set(peer.id);
         }
-        unsent.computeIfAbsent(peer.id, _ -> new ArrayList<>()).add(request);
+        boolean isHeldBare = request.isExact() && buffered.find(request) != null;
+        unsent.computeIfAbsent(peer.id, _ -> new ArrayList<>())
+                .add(isHeldBare ? EventRequest.parentsOf(request.ref()) : request);
         counters.add(request.isExact() ? Mark.EVENTS_PULLED_WHOLE : Mark.EVENTS_PULLED);
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.EVENTS_PER_DOUBLING;
 import static coop.tidewater.replica.Tuning.FREE_UNDECIDED_EVENTS;
+import static coop.tidewater.replica.Tuning.LONGEST_GAP_STEPS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.protocol.event.EventRef;
@@ -29,7 +30,7 @@ public final class Slowdown {
     public Slowdown(int rosterSize, int tolerated, int self, int usualEventMillis, LongSupplier decidedRound) {
         this.self = self;
         this.tolerated = tolerated;
-        this.freeEvents = Math.max(FREE_UNDECIDED_EVENTS, STALL_MILLIS / usualEventMillis);
+        this.freeEvents = Math.max(FREE_UNDECIDED_EVENTS, STALL_MILLIS / (LONGEST_GAP_STEPS * usualEventMillis));
         this.decidedRound = decidedRound;
         this.created = new UndecidedEvents(rosterSize);
         this.sponsored = new UndecidedEvents(rosterSize);

@@ -12,6 +12,7 @@ public final class Counters {
         EVENTS_PULLED,
         EVENTS_PULLED_WHOLE,
         EVENTS_SERVED,
+        EVENTS_REPAIRED,
         RELAYS_ASKED,
         EVENTS_STALE,
         EVENTS_PRUNED,

@@ -24,10 +24,10 @@ public record Pace(
     private static final int MIN_HEARTBEAT_MILLIS = 500;
     private static final int PULL_DELAY_MILLIS = 20;
 
-    /** Every event costs every node a message and a signature check, so 300 nodes take 120 ms where four take 25. */
+    /** Every event costs every node a message and a signature check, so 300 nodes take 110 ms where four take 25. */
     public static int usualEventMillis(int rosterSize) {
 
-        return (int) Math.max(MIN_EVENT_MILLIS, 12.3 * Math.pow(rosterSize, 0.4));
+        return (int) Math.max(MIN_EVENT_MILLIS, 11.3 * Math.pow(rosterSize, 0.4));
     }
 
     public static Pace of(int rosterSize, int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking) {

@@ -6,6 +6,7 @@ import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,10 @@ public final class Peers {
     private final List<Peer> seated = new ArrayList<>();
 
     private @Nullable Peer[] byId = new Peer[0];
+
+    /** Of the seated peers, ascending, as of the last sweep. */
+    private long[] roundTripsMillis = {};
+
     private Roster roster;
     private final int self;
 
@@ -125,13 +130,18 @@ public final class Peers {
         return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();
     }
 
+    public void sweep() {
+        roundTripsMillis = seated.stream().mapToLong(Peer::roundTripMillis).sorted().toArray();
+    }
+
     public long medianRoundTripMillis() {
-        return seated.stream()
-                .mapToLong(Peer::roundTripMillis)
-                .sorted()
-                .skip(seated.size() / 2)
-                .findFirst()
-                .orElse(0);
+        return roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / 2];
+    }
+
+    /** One of the nearest peers, if any of those is fit. They are several, since some may be dead or lying. */
+    public @Nullable Peer chooseNear(Predicate<Peer> isFit) {
+        int near = Math.min(roundTripsMillis.length, Math.max(CANDIDATES / 2, roundTripsMillis.length / PEERS_PER_NEAR));
+        return near == 0 ? null : choose(peer -> peer.roundTripMillis() <= roundTripsMillis[near - 1] && isFit.test(peer), _ -> 0);
     }
 
     /** The cheapest of a few seated peers drawn at random from those that are fit. */

@@ -106,10 +106,6 @@ public final class CompactEvent implements Message {
         return sizeBytes(parentSlots.length, payload, isWhole);
     }
 
-    public static long sizeBytes(Event event, boolean isWhole) {
-        return sizeBytes(event.parents().size(), event.payload(), isWhole);
-    }
-
     private static long sizeBytes(long parents, Payload payload, boolean isWhole) {
         return PACKET_BYTES + payload.sizeBytes() + parents / 2 + (isWhole ? parents * Hash.BYTES : 0);
     }
@@ -132,6 +128,14 @@ public final class CompactEvent implements Message {
         return Event.fingerprintOf(parents).equals(fingerprint)
                 ? new Event(ref, signed.header(), signed.signature(), List.of(parents), payload)
                 : null;
+    }
+
+    /** Its whole form, if these are the hashes that its creator signed. */
+    public Optional<CompactEvent> with(List<Hash> parentHashes) {
+        var parents = new EventRef[Math.min(parentSlots.length, parentHashes.size())];
+        Arrays.setAll(parents, i -> new EventRef(parentSlots[i], parentHashes.get(i)));
+        return Optional.ofNullable(parents.length == parentSlots.length ? complete(parents) : null)
+                .map(CompactEvent::whole);
     }
 
     /** The event, if the first that the graph holds in each parent's slot is the one that its creator signed. */

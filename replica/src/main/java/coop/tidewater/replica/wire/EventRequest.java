@@ -13,6 +13,8 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         ANY,
         /** The event with this hash, whole. */
         EXACTLY,
+        /** Only the hashes of that event's parents: the asker holds it bare. */
+        PARENTS,
         /** What is in this slot, bare, unless it has this hash: the asker has that one, and suspects a fork. */
         OTHER_THAN,
         /** The next events of this slot's creator, bare, as they come, for a short while. See {@code Relays}. */
@@ -21,7 +23,7 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         BEFORE;
 
         private boolean hasHash() {
-            return this == EXACTLY || this == OTHER_THAN || this == BEFORE;
+            return this != ANY && this != AFTER;
         }
     }
 
@@ -33,6 +35,10 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
         return new EventRequest(Kind.EXACTLY, ref.packedSlot(), ref.hash());
     }
 
+    public static EventRequest parentsOf(EventRef ref) {
+        return new EventRequest(Kind.PARENTS, ref.packedSlot(), ref.hash());
+    }
+
     public static EventRequest otherThan(EventRef ref) {
         return new EventRequest(Kind.OTHER_THAN, ref.packedSlot(), ref.hash());
     }
@@ -42,7 +48,7 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
     }
 
     public boolean isExact() {
-        return kind == Kind.EXACTLY;
+        return kind == Kind.EXACTLY || kind == Kind.PARENTS;
     }
 
     public static EventRequest after(EventRef ref) {
@@ -51,7 +57,7 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
 
     public boolean isMetBy(EventRef event) {
         return event.packedSlot() == packedSlot
-                && (kind == Kind.ANY || event.hash().equals(hash) == (kind == Kind.EXACTLY));
+                && (kind == Kind.ANY || event.hash().equals(hash) == isExact());
     }
 
     public long round() {

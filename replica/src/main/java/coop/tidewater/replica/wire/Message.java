@@ -1,5 +1,8 @@
 package coop.tidewater.replica.wire;
 
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Roster;
+
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
@@ -26,6 +29,8 @@ public sealed interface Message
         permits CompactEvent,
                 Vouch,
                 Message.Pull,
+                Message.Parents,
+                Message.Inventory,
                 Message.ForkAlert,
                 Message.Status,
                 Message.Echo,
@@ -50,6 +55,8 @@ public sealed interface Message
     int VOUCH = 11;
     int FORK_ALERT = 12;
     int CERTIFIED = 13;
+    int INVENTORY = 14;
+    int PARENTS = 15;
     int ASK_OFFER = 20;
     int ASK_EPOCHS = 22;
     int ASK_PIECE = 24;
@@ -71,6 +78,8 @@ public sealed interface Message
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new ForkAlert(ForkProof.decode(in));
             case PULL -> new Pull(in.varint(), in.list(Pull.MAX_WANTS, EventRequest::decode));
+            case PARENTS -> new Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
+            case INVENTORY -> new Inventory(in.varint(), decodeTips(in));
             case STATUS -> Status.decode(in);
             case ECHO -> new Echo(in.varint());
             case FORWARD_BATCH ->
@@ -104,6 +113,28 @@ public sealed interface Message
         @Override
         public void encode(Encoder out) {
             out.octet(PULL).varint(epoch).list(wants, EventRequest::encode);
+        }
+    }
+
+    /** The hashes of an event's parents, for a peer that holds it bare and cannot tell which events its slots mean. */
+    record Parents(EventRef child, List<Hash> hashes) implements Message {
+        @Override
+        public long sizeBytes() {
+            return PACKET_BYTES + (long) hashes.size() * Hash.BYTES;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            child.encode(out.octet(PARENTS));
+            out.list(hashes, Hash::encode);
+        }
+    }
+
+    /** The newest slot of each creator that has reached the sender. The receiver sends what should have come by now. */
+    record Inventory(long epoch, long[] slots) implements Message {
+        @Override
+        public void encode(Encoder out) {
+            encodeTips(slots, out.octet(INVENTORY).varint(epoch));
         }
     }
 

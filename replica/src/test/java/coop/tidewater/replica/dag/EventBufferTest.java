@@ -82,10 +82,10 @@ class EventBufferTest implements EventBuffer.Listener {
         var heldBack = new EventRef(new Slot(2, 3, 20), Hash.ZERO);
         Event early = event(new Slot(LIAR, 3, 0), List.of(selfParent, heldBack));
         buffer.receive(LIAR, CompactEvent.bare(early));
-        assertThat(requests()).doesNotContain(EventRequest.exactly(early.ref()));
+        assertThat(requests()).doesNotContain(EventRequest.parentsOf(early.ref()));
 
         buffer.certifiedThrough(DEPTH + 1);
-        assertThat(requests()).contains(EventRequest.exactly(early.ref()));
+        assertThat(requests()).contains(EventRequest.parentsOf(early.ref()));
     }
 
     /** A liar that has opened all the requests that it may gets its events' parents asked for one at a time. */
