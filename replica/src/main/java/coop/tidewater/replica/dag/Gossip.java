@@ -90,10 +90,8 @@ public final class Gossip {
                 .sorted(Comparator.comparingLong(peer -> hasReached(peer, 1) ? -peer.roundTripMillis() : 1))
                 .mapToInt(peer -> peer.id)
                 .toArray();
-        sendQueue.broadcast(listeners, CompactEvent.bare(own));
-        if (vouch != null) {
-            sendQueue.broadcast(listeners, vouch);
-        }
+        CompactEvent event = CompactEvent.bare(own);
+        sendQueue.push(listeners, vouch == null ? List.of(event) : List.of(event, vouch));
         return listeners.length;
     }
 

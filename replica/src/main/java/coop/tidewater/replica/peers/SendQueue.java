@@ -9,7 +9,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -30,6 +30,8 @@ public final class SendQueue {
 
     private record Waiting(int peer, Message message) {}
 
+    private record Push(int[] peers, List<Message> messages, long bytes) {}
+
     private static final class Backlog {
         final Queue<Waiting> messages = new ArrayDeque<>();
         long bytes;
@@ -46,6 +48,11 @@ public final class SendQueue {
     private final TokenBucket spareBytes = new TokenBucket();
     private final List<Backlog> backlogs =
             Stream.generate(Backlog::new).limit(Lane.values().length).toList();
+
+    private final Queue<Push> pushes = new ArrayDeque<>();
+
+    /** When the link will have sent the pushes that it has been given. */
+    private double pushedUntilMillis;
 
     public SendQueue(Effects effects, Clock clock, LinkEstimate link) {
         this.effects = effects;
@@ -65,6 +72,29 @@ public final class SendQueue {
     public void broadcast(int[] peers, Message message) {
         urgentBytes.add(clock.nowMillis(), peers.length * message.sizeBytes());
         effects.broadcast(peers, message);
+    }
+
+    /**
+     * An event takes tens of milliseconds to upload to everybody. It is handed to the link only as fast as that takes it, so that
+     * a share or a repair does not wait behind all of it.
+     */
+    public void push(int[] peers, List<Message> messages) {
+        long bytes = messages.stream().mapToLong(Message::sizeBytes).sum();
+        int burst = (int) Math.min(peers.length, 1 + link.configuredBytesPerSecond() * BURST_MILLIS / 2000 / bytes);
+        for (int from = 0; from < peers.length; from += burst) {
+            int[] some = Arrays.copyOfRange(peers, from, Math.min(peers.length, from + burst));
+            pushes.add(new Push(some, messages, some.length * bytes));
+        }
+        sendPushes();
+    }
+
+    private void sendPushes() {
+        while (!pushes.isEmpty() && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
+            Push next = pushes.remove();
+            next.messages.forEach(message -> broadcast(next.peers, message));
+            pushedUntilMillis = Math.max(pushedUntilMillis, (double) clock.nowMillis())
+                    + 1000.0 * next.bytes / link.configuredBytesPerSecond();
+        }
     }
 
     /** Answers to clients share the link, though they do not pass through here. */
@@ -117,6 +147,10 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
+        sendPushes();
+        if (!pushes.isEmpty()) {
+            return (long) pushedUntilMillis - BURST_MILLIS + 1;
+        }
         while (!oldEvents.messages.isEmpty() || !sync.messages.isEmpty()) {
             double perSecond = spareBytesPerSecond();
             double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);
