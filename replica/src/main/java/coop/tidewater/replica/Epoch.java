@@ -303,10 +303,11 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
     private boolean isLively(Peer peer) {
         int seat = roster.creatorOf(peer.id);
+        long silentMillis = clock.nowMillis() - peer.pushedMillis();
         return graph.highestRound() < certifier.certifiedRound()
                 ? peer.height() >= certifier.certified().height() - 1
-                        && (clock.nowMillis() - peer.pushedMillis() <= STUCK_MILLIS
+                        && (silentMillis <= STUCK_MILLIS
                                 || peer.height() > certifier.certified().height() + CURRENT_LAG_BLOCKS)
-                : tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
+                : silentMillis <= 1000 && tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
     }
 }

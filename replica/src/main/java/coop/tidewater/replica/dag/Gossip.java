@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import java.util.Arrays;
+
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
@@ -87,11 +89,12 @@ public final class Gossip {
     public int push(Event own, @Nullable Vouch vouch) {
         int[] listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> hasReached(peer, 1) ? -peer.roundTripMillis() : 1))
+                .sorted(Comparator.comparingLong(peer -> takesPart(peer) ? -peer.roundTripMillis() : 1))
                 .mapToInt(peer -> peer.id)
                 .toArray();
         CompactEvent event = CompactEvent.bare(own);
-        sendQueue.push(listeners, vouch == null ? List.of(event) : List.of(event, vouch));
+        int prompt = Integer.getInteger("x.pace", 1) == 0 ? listeners.length : (int) peers.seated().stream().filter(peer -> !peer.isFarBehind() && takesPart(peer)).count();
+        sendQueue.push(listeners, prompt, vouch == null ? List.of(event) : List.of(event, vouch));
         return listeners.length;
     }
 
@@ -99,6 +102,13 @@ public final class Gossip {
     private boolean isOnlooker(int peer) {
         int creator = roster.creatorOf(peer);
         return creator < 0 || tips.isForker(creator);
+    }
+
+    private static final int TAT = Integer.getInteger("x.tat", 1000);
+    private static final int AGE = Integer.getInteger("x.age", 8);
+
+    private boolean takesPart(Peer peer) {
+        return hasReached(peer, 1) && clock.nowMillis() - peer.pushedMillis() <= TAT;
     }
 
     private boolean hasReached(Peer peer, long roundsAgo) {
@@ -112,7 +122,7 @@ public final class Gossip {
     public long sendInventory() {
         if (clock.nowMillis() >= inventoryMillis && arrivals.quietMillis() < SWEEP_MILLIS) {
             inventoryMillis = clock.nowMillis() + LOOK_MILLIS;
-            Peer near = peers.chooseNear(peer -> hasReached(peer, 1));
+            Peer near = peers.chooseNear(this::takesPart);
             if (near != null) {
                 sendQueue.send(near.id, new Message.Inventory(roster.epoch(), arrivals.slots()));
             }
@@ -126,19 +136,18 @@ public final class Gossip {
         if (inventory.epoch() != roster.epoch() || !hasReached(asker, FRESH_ROUNDS)) {
             return;
         }
-        int left = roster.size() / SEATS_PER_SPARE + 1;
-        for (long slot : inventory.slots()) {
-            int creator = Slot.creatorOf(slot);
-            if (left > 0
-                    && creator < roster.size()
-                    && tips.slotOf(creator) > slot
-                    && arrivals.hasHeld(tips.slotOf(creator), asker.roundTripMillis() / 2 + LOOK_MILLIS)
-                    && tips.isHeeded(creator)) {
-                left = serve(peer, Objects.requireNonNull(tips.of(creator)), Kind.AFTER) ? left - 1 : 0;
-                counters.add(Mark.EVENTS_REPAIRED);
-            }
+        List<Event> lacking = Arrays.stream(inventory.slots())
+                .filter(slot -> Slot.creatorOf(slot) < roster.size() && tips.slotOf(Slot.creatorOf(slot)) > slot)
+                .mapToObj(slot -> tips.of(Slot.creatorOf(slot)))
+                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), asker.roundTripMillis() / 2 + AGE) && tips.isHeeded(tip.creator()))
+                .toList();
+        if (lacking.size() <= FEW) {
+            lacking.forEach(tip -> serve(peer, tip, Kind.AFTER));
+            counters.add(Mark.EVENTS_REPAIRED, lacking.size());
         }
     }
+
+    private static final int FEW = Integer.getInteger("x.few", 3);
 
     public void heardFrom(int creator) {
         relays.heardFrom(creator);

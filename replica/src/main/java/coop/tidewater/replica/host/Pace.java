@@ -27,7 +27,7 @@ public record Pace(
     /** Every event costs every node a message and a signature check, so 300 nodes take 110 ms where four take 25. */
     public static int usualEventMillis(int rosterSize) {
 
-        return (int) Math.max(MIN_EVENT_MILLIS, 11.3 * Math.pow(rosterSize, 0.4));
+        return (int) Math.max(MIN_EVENT_MILLIS, 14.2 * Math.pow(rosterSize, 0.36));
     }
 
     public static Pace of(int rosterSize, int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking) {

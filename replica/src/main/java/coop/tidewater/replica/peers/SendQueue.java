@@ -75,26 +75,28 @@ public final class SendQueue {
     }
 
     /**
-     * An event takes tens of milliseconds to upload to everybody. It is handed to the link only as fast as that takes it, so that
-     * a share or a repair does not wait behind all of it.
+     * An event takes tens of milliseconds to upload. The peers from {@code prompt} on get it only as the link falls free, so that
+     * a share or a repair, which a round may be waiting for, does not queue behind their copies.
      */
-    public void push(int[] peers, List<Message> messages) {
+    public void push(int[] peers, int prompt, List<Message> messages) {
+        while (!pushes.isEmpty()) {
+            sendNextPush();
+        }
         long bytes = messages.stream().mapToLong(Message::sizeBytes).sum();
         int burst = (int) Math.min(peers.length, 1 + link.configuredBytesPerSecond() * BURST_MILLIS / 2000 / bytes);
-        for (int from = 0; from < peers.length; from += burst) {
-            int[] some = Arrays.copyOfRange(peers, from, Math.min(peers.length, from + burst));
-            pushes.add(new Push(some, messages, some.length * bytes));
+        for (int from = 0, to = prompt; from < peers.length; from = to, to = Math.min(peers.length, to + burst)) {
+            pushes.add(new Push(Arrays.copyOfRange(peers, from, to), messages, (to - from) * bytes));
         }
-        sendPushes();
+        if (!pushes.isEmpty()) {
+            sendNextPush();
+        }
     }
 
-    private void sendPushes() {
-        while (!pushes.isEmpty() && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
-            Push next = pushes.remove();
-            next.messages.forEach(message -> broadcast(next.peers, message));
-            pushedUntilMillis = Math.max(pushedUntilMillis, (double) clock.nowMillis())
-                    + 1000.0 * next.bytes / link.configuredBytesPerSecond();
-        }
+    private void sendNextPush() {
+        Push next = pushes.remove();
+        next.messages.forEach(message -> broadcast(next.peers, message));
+        pushedUntilMillis = Math.max(pushedUntilMillis, (double) clock.nowMillis())
+                + 1000.0 * next.bytes / link.configuredBytesPerSecond();
     }
 
     /** Answers to clients share the link, though they do not pass through here. */
@@ -147,7 +149,9 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
-        sendPushes();
+        while (!pushes.isEmpty() && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
+            sendNextPush();
+        }
         if (!pushes.isEmpty()) {
             return (long) pushedUntilMillis - BURST_MILLIS + 1;
         }
