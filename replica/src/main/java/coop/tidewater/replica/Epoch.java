@@ -2,6 +2,7 @@ package coop.tidewater.replica;
 
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -268,7 +269,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         long forwardMillis = mempool.tick(view);
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
         handOverOrdered();
-        return Math.min(Math.min(next, forwardMillis), Math.min(gossip.sendInventory(), buffer.tick(blockSync.isNear())));
+        return Math.min(
+                Math.min(next, forwardMillis), Math.min(gossip.sendInventory(), buffer.tick(blockSync.isNear())));
     }
 
     private void raiseFloor() {
@@ -300,7 +302,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         return Math.max(0, certifier.backlogMillisAbove(peers.honestHeight()) - peers.medianRoundTripMillis());
     }
 
-    /** Whether its events are keeping up. A node that is only following blocks admits none, and goes by what the peer sends. */
+    /** Whether its events are keeping up, and it pushes them here. A node that is only following blocks admits none, and goes by what the peer sends. */
     private boolean isLively(Peer peer) {
         int seat = roster.creatorOf(peer.id);
         long silentMillis = clock.nowMillis() - peer.pushedMillis();
@@ -308,6 +310,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
                 ? peer.height() >= certifier.certified().height() - 1
                         && (silentMillis <= STUCK_MILLIS
                                 || peer.height() > certifier.certified().height() + CURRENT_LAG_BLOCKS)
-                : silentMillis <= 1000 && tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
+                : silentMillis <= SLOW_MILLIS && tips.hasReached(seat, graph.highestRound() - 1) && tips.isHeeded(seat);
     }
 }

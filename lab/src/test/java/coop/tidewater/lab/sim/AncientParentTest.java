@@ -95,7 +95,8 @@ class AncientParentTest {
         public void incoming(int peer, Message message, Channel replica) {
             if (peer == LIAR && message instanceof CompactEvent compact && compact.wholeEvent() == null) {
                 unpulledSinceMillis.put(EventRequest.parentsOf(compact.ref()), observer.nowMillis());
-                long ageMillis = observer.wallMillis() - compact.signed().header().timeMillis();
+                long ageMillis =
+                        observer.wallMillis() - compact.signed().header().timeMillis();
                 crossed(compact.ref(), ageMillis - ROUND_TRIP_MILLIS / 2);
             } else if (peer == LIAR && message instanceof CompactEvent whole) {
                 Long askedMillis = pulledMillis.get(EventRequest.parentsOf(whole.ref()));

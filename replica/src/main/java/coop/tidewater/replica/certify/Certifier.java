@@ -21,7 +21,6 @@ import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
-import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
@@ -282,7 +281,8 @@ public final class Certifier {
     private void passOn(CertifiedHeader block) {
         long height = block.header().height();
         IntStream.range(0, CANDIDATES / 2)
-                .mapToObj(_ -> peers.chooseNear(peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height))
+                .mapToObj(
+                        _ -> peers.chooseNear(peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height))
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));

@@ -27,7 +27,6 @@ import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
@@ -104,7 +103,9 @@ public final class Pacer {
         boolean isCrawling = uncertifiedRounds > UNCERTIFIED_ROUNDS;
         isBusy = !isCrawling && (graph.decidedRound() < busyUntilRound || hasPayload || !guard.isOpen());
         dueMillis = madeMillis
-                + (isCrawling ? STALL_MILLIS : isBusy ? LONGEST_GAP_STEPS * tempo.eventMillis() : pace.heartbeatMillis());
+                + (isCrawling
+                        ? STALL_MILLIS
+                        : isBusy ? LONGEST_GAP_STEPS * tempo.eventMillis() : pace.heartbeatMillis());
         stepMillis = isBusy ? nextStepMillis() : dueMillis;
         // The slowdown bounds memory, so nothing that hurries an event may go round it.
         long slowedMillis = isSlowedDown() ? madeMillis + (int) (slowdown.ofOwnEvents() * pace.eventMillis()) : 0;

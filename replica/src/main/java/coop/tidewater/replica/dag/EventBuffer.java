@@ -1,7 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.replica.wire.Message;
-
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -28,6 +26,7 @@ import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;

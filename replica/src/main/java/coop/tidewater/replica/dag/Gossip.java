@@ -1,11 +1,9 @@
 package coop.tidewater.replica.dag;
 
-import java.util.Arrays;
-
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
-import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -24,18 +22,17 @@ import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.EventRequest.Kind;
-import java.util.Objects;
-import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells peers what this node has: its own events, its tips, and whatever they ask for. */
@@ -85,30 +82,32 @@ public final class Gossip {
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
 
-    /** The farthest go first, so that the upload and the journey overlap, and those that make no events last. Returns how many peers it went to. */
+    /**
+     * Those that make events go first, and of them the farthest, so that the upload and the journey overlap. Returns how many
+     * peers it went to.
+     */
     public int push(Event own, @Nullable Vouch vouch) {
-        int[] listeners = peers.seated().stream()
+        List<Peer> listeners = peers.seated().stream()
                 .filter(peer -> !peer.isFarBehind() && !isOnlooker(peer.id))
-                .sorted(Comparator.comparingLong(peer -> takesPart(peer) ? -peer.roundTripMillis() : 1))
+                .sorted(Comparator.comparingLong(peer -> -peer.roundTripMillis()))
+                .toList();
+        CompactEvent event = CompactEvent.bare(own);
+        List<Message> messages = vouch == null ? List.of(event) : List.of(event, vouch);
+        sendQueue.push(idsOf(listeners, true), idsOf(listeners, false), messages);
+        return listeners.size();
+    }
+
+    private int[] idsOf(List<Peer> listeners, boolean makeEvents) {
+        return listeners.stream()
+                .filter(peer -> hasReached(peer, 1) == makeEvents)
                 .mapToInt(peer -> peer.id)
                 .toArray();
-        CompactEvent event = CompactEvent.bare(own);
-        int prompt = Integer.getInteger("x.pace", 1) == 0 ? listeners.length : (int) peers.seated().stream().filter(peer -> !peer.isFarBehind() && takesPart(peer)).count();
-        sendQueue.push(listeners, prompt, vouch == null ? List.of(event) : List.of(event, vouch));
-        return listeners.length;
     }
 
     /** A forker can no more help a round than a node without a seat. Both get only what the link has to spare. */
     private boolean isOnlooker(int peer) {
         int creator = roster.creatorOf(peer);
         return creator < 0 || tips.isForker(creator);
-    }
-
-    private static final int TAT = Integer.getInteger("x.tat", 1000);
-    private static final int AGE = Integer.getInteger("x.age", 8);
-
-    private boolean takesPart(Peer peer) {
-        return hasReached(peer, 1) && clock.nowMillis() - peer.pushedMillis() <= TAT;
     }
 
     private boolean hasReached(Peer peer, long roundsAgo) {
@@ -122,7 +121,7 @@ public final class Gossip {
     public long sendInventory() {
         if (clock.nowMillis() >= inventoryMillis && arrivals.quietMillis() < SWEEP_MILLIS) {
             inventoryMillis = clock.nowMillis() + LOOK_MILLIS;
-            Peer near = peers.chooseNear(this::takesPart);
+            Peer near = peers.chooseNear(peer -> hasReached(peer, 1));
             if (near != null) {
                 sendQueue.send(near.id, new Message.Inventory(roster.epoch(), arrivals.slots()));
             }
@@ -138,16 +137,15 @@ public final class Gossip {
         }
         List<Event> lacking = Arrays.stream(inventory.slots())
                 .filter(slot -> Slot.creatorOf(slot) < roster.size() && tips.slotOf(Slot.creatorOf(slot)) > slot)
-                .mapToObj(slot -> tips.of(Slot.creatorOf(slot)))
-                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), asker.roundTripMillis() / 2 + AGE) && tips.isHeeded(tip.creator()))
+                .mapToObj(slot -> Objects.requireNonNull(tips.of(Slot.creatorOf(slot))))
+                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), asker.roundTripMillis() / 2 + LOOK_MILLIS)
+                        && tips.isHeeded(tip.creator()))
                 .toList();
-        if (lacking.size() <= FEW) {
+        if (lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE) {
             lacking.forEach(tip -> serve(peer, tip, Kind.AFTER));
             counters.add(Mark.EVENTS_REPAIRED, lacking.size());
         }
     }
-
-    private static final int FEW = Integer.getInteger("x.few", 3);
 
     public void heardFrom(int creator) {
         relays.heardFrom(creator);
@@ -212,7 +210,10 @@ public final class Gossip {
     private boolean serve(int peer, Event event, Kind asked) {
         Message message = switch (asked) {
             case EXACTLY -> CompactEvent.whole(event);
-            case PARENTS -> new Message.Parents(event.ref(), event.parents().stream().map(EventRef::hash).toList());
+            case PARENTS ->
+                new Message.Parents(
+                        event.ref(),
+                        event.parents().stream().map(EventRef::hash).toList());
             default -> CompactEvent.bare(event);
         };
         boolean canWait = event.round() < certifier.certifiedRound() - 1 || isOnlooker(peer);

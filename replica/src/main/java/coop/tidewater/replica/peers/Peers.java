@@ -2,11 +2,11 @@ package coop.tidewater.replica.peers;
 
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
 
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
-import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,7 +131,8 @@ public final class Peers {
     }
 
     public void sweep() {
-        roundTripsMillis = seated.stream().mapToLong(Peer::roundTripMillis).sorted().toArray();
+        roundTripsMillis =
+                seated.stream().mapToLong(Peer::roundTripMillis).sorted().toArray();
     }
 
     public long medianRoundTripMillis() {
@@ -140,8 +141,11 @@ public final class Peers {
 
     /** One of the nearest peers, if any of those is fit. They are several, since some may be dead or lying. */
     public @Nullable Peer chooseNear(Predicate<Peer> isFit) {
-        int near = Math.min(roundTripsMillis.length, Math.max(CANDIDATES / 2, roundTripsMillis.length / PEERS_PER_NEAR));
-        return near == 0 ? null : choose(peer -> peer.roundTripMillis() <= roundTripsMillis[near - 1] && isFit.test(peer), _ -> 0);
+        int near =
+                Math.min(roundTripsMillis.length, Math.max(CANDIDATES / 2, roundTripsMillis.length / PEERS_PER_NEAR));
+        return near == 0
+                ? null
+                : choose(peer -> peer.roundTripMillis() <= roundTripsMillis[near - 1] && isFit.test(peer), _ -> 0);
     }
 
     /** The cheapest of a few seated peers drawn at random from those that are fit. */

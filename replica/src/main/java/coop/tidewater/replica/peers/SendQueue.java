@@ -10,6 +10,7 @@ import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -30,8 +31,6 @@ public final class SendQueue {
 
     private record Waiting(int peer, Message message) {}
 
-    private record Push(int[] peers, List<Message> messages, long bytes) {}
-
     private static final class Backlog {
         final Queue<Waiting> messages = new ArrayDeque<>();
         long bytes;
@@ -49,7 +48,10 @@ public final class SendQueue {
     private final List<Backlog> backlogs =
             Stream.generate(Backlog::new).limit(Lane.values().length).toList();
 
-    private final Queue<Push> pushes = new ArrayDeque<>();
+    /** This node's newest event, and the peers that are still to get it. */
+    private List<Message> pushed = List.of();
+
+    private int[] unpushed = {};
 
     /** When the link will have sent the pushes that it has been given. */
     private double pushedUntilMillis;
@@ -75,28 +77,29 @@ public final class SendQueue {
     }
 
     /**
-     * An event takes tens of milliseconds to upload. The peers from {@code prompt} on get it only as the link falls free, so that
-     * a share or a repair, which a round may be waiting for, does not queue behind their copies.
+     * An event takes tens of milliseconds to upload. The later peers get it only as the link falls free, so that a share or a
+     * repair, which a round may be waiting for, does not queue behind their copies. The next event ends that wait.
      */
-    public void push(int[] peers, int prompt, List<Message> messages) {
-        while (!pushes.isEmpty()) {
-            sendNextPush();
-        }
-        long bytes = messages.stream().mapToLong(Message::sizeBytes).sum();
-        int burst = (int) Math.min(peers.length, 1 + link.configuredBytesPerSecond() * BURST_MILLIS / 2000 / bytes);
-        for (int from = 0, to = prompt; from < peers.length; from = to, to = Math.min(peers.length, to + burst)) {
-            pushes.add(new Push(Arrays.copyOfRange(peers, from, to), messages, (to - from) * bytes));
-        }
-        if (!pushes.isEmpty()) {
-            sendNextPush();
+    public void push(int[] prompt, int[] later, List<Message> messages) {
+        pushTo(unpushed.length);
+        pushed = messages;
+        unpushed = prompt;
+        pushTo(prompt.length);
+        unpushed = later;
+    }
+
+    private void pushTo(int peerCount) {
+        int[] peers = Arrays.copyOf(unpushed, Math.min(peerCount, unpushed.length));
+        unpushed = Arrays.copyOfRange(unpushed, peers.length, unpushed.length);
+        if (peers.length > 0) {
+            pushed.forEach(message -> broadcast(peers, message));
+            pushedUntilMillis =
+                    Math.max(pushedUntilMillis, (double) clock.nowMillis()) + peers.length * millisPerCopy();
         }
     }
 
-    private void sendNextPush() {
-        Push next = pushes.remove();
-        next.messages.forEach(message -> broadcast(next.peers, message));
-        pushedUntilMillis = Math.max(pushedUntilMillis, (double) clock.nowMillis())
-                + 1000.0 * next.bytes / link.configuredBytesPerSecond();
+    private double millisPerCopy() {
+        return 1000.0 * pushed.stream().mapToLong(Message::sizeBytes).sum() / link.configuredBytesPerSecond();
     }
 
     /** Answers to clients share the link, though they do not pass through here. */
@@ -149,13 +152,15 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
-        while (!pushes.isEmpty() && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
-            sendNextPush();
+        while (unpushed.length > 0 && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
+            pushTo(1 + (int) (BURST_MILLIS / 2.0 / millisPerCopy()));
         }
-        if (!pushes.isEmpty()) {
-            return (long) pushedUntilMillis - BURST_MILLIS + 1;
-        }
-        while (!oldEvents.messages.isEmpty() || !sync.messages.isEmpty()) {
+        return Math.min(
+                sendWaiting(), unpushed.length > 0 ? (long) pushedUntilMillis - BURST_MILLIS + 1 : Long.MAX_VALUE);
+    }
+
+    private long sendWaiting() {
+        for (Backlog next = nextLane(); next != null; next = nextLane()) {
             double perSecond = spareBytesPerSecond();
             double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);
             if (balance < 0) {

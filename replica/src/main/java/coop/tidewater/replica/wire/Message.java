@@ -1,20 +1,19 @@
 package coop.tidewater.replica.wire;
 
-import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.roster.Roster;
-
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
