@@ -59,6 +59,10 @@ class RescueTest {
         each("sign", SURVIVORS);
         assertThat(coops.fails(0, step("finish", 0))).contains("only 4 of the 5 signatures");
         each("sign", 4);
+        // It starts from the genesis, in the epoch that it has given up.
+        coops.start(4);
+        coops.awaitStatus(4, status -> status.reason().contains("a seat in the roster"));
+        coops.kill(4);
         each("finish", ALL);
 
         // Just a supermajority, one of which has lost its disk.

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Seven real nodes under load go over to a later build, which this test compiles from the sources with one rule changed. */
+/** Seven real nodes under load go over to a later build, which this test compiles from the sources with one rule and the peers' messages changed. */
 @Tag("long")
 @Timeout(500)
 class UpgradeTest {
@@ -79,6 +79,7 @@ class UpgradeTest {
         install(LEFT_BEHIND);
         coops.awaitReceipts();
 
+        assertThat(coops.node(0).outputFile()).content().contains("node 5, in version 1", "node 5, in version 2");
         List<Paid> paid = coops.stopAndCheck(0, 1, 2, 3, 4, LEFT_BEHIND);
         assertThat(paid)
                 .allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
@@ -98,7 +99,7 @@ class UpgradeTest {
         return command;
     }
 
-    /** Under version 2 nobody pays more than 2 credits at once. */
+    /** Under version 2 nobody pays more than 2 credits at once, and peers send every bit the other way up. */
     private void compileLaterBuild() throws IOException {
         String version = patch("protocol/src/main/java/coop/tidewater/protocol/Version.java", "return 1;", "return 2;");
         String rules = patch(
@@ -110,18 +111,35 @@ class UpgradeTest {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
                 """);
+        String link = patch(
+                "node/src/main/java/coop/tidewater/node/net/Link.java",
+                "Unpooled.wrappedBuffer(frame)", "Unpooled.wrappedBuffer(inverted(frame, Integer.BYTES))",
+                "private void receive(byte[] frame) {",
+                """
+                private byte[] inverted(byte[] frame, int from) {
+                    byte[] copy = frame.clone();
+                    for (int i = from; version >= 2 && i < copy.length; i++) {
+                        copy[i] ^= -1;
+                    }
+                    return copy;
+                }
+
+                private void receive(byte[] sent) {
+                    byte[] frame = inverted(sent, 0);""");
         String[] arguments = {
-            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules
-        };
+            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules, link};
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))
                 .isZero();
     }
 
-    private String patch(String source, String before, String after) throws IOException {
+    /** Each text to find is followed by the one to put in its place. */
+    private String patch(String source, String... changes) throws IOException {
         Path file = Path.of("..", source);
         String text = Files.readString(file);
-        assertThat(text).containsOnlyOnce(before);
-        return Files.writeString(later.resolve(file.getFileName()), text.replace(before, after))
-                .toString();
+        for (int i = 0; i < changes.length; i += 2) {
+            assertThat(text).containsOnlyOnce(changes[i]);
+            text = text.replace(changes[i], changes[i + 1]);
+        }
+        return Files.writeString(later.resolve(file.getFileName()), text).toString();
     }
 }

@@ -108,7 +108,7 @@ public final class Rescue implements AutoCloseable {
             check(
                     derived.equals(plan.headers()),
                     "the plan in " + folder.path()
-                            + " is not what the offers and this node's own log decide, so nothing was signed");
+                            + " is not what the offers and this node's own log decide, so nothing was signed. If nobody has signed it, remove the file plan");
         }
         lastSigned.restartAt(plan.restart().nextEpoch(), plan.restart().hash(genesis.hash()));
         data.declareNew();

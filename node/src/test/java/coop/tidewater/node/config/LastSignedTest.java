@@ -66,6 +66,22 @@ class LastSignedTest {
     }
 
     @Test
+    void aKeySignsOneRestartAndNoneOfAnEpochThatItHasRunIn() throws IOException {
+        Hash other = Hash.of(new byte[] {1});
+        read().advanceTo(event(1, 5, 0));
+        assertThatThrownBy(() -> read().restartAt(1, Hash.ZERO)).hasMessageContaining("out of date");
+
+        read().restartAt(2, Hash.ZERO);
+        read().restartAt(2, Hash.ZERO);
+        assertThatThrownBy(() -> read().restartAt(2, other)).hasMessageContaining("only once");
+        assertThat(read().isCoveredBy(null)).isTrue();
+
+        read().advanceTo(event(2, 0, 0));
+        assertThat(read().firstEpoch()).isEqualTo(2);
+        assertThatThrownBy(() -> read().restartAt(2, Hash.ZERO)).hasMessageContaining("out of date");
+    }
+
+    @Test
     void aFileThatIsOfAnotherKeyOrDamagedOrMissingVouchesForNoLog() throws IOException {
         Event newest = event(9, 9, 0);
         assertThat(LastSigned.read(keyFile, SigningKey.generate().publicKey()).isCoveredBy(newest))
