@@ -17,5 +17,8 @@ The third was built; the others were only reasoned about. No client changed. A n
 - That made a second hole: such a node starts from the genesis, believes its disk, and could sign in the old epoch while it catches up, together with those who stayed away. So the same file gives it no seat before the new epoch.
 - Two thirds of the signers can all be nodes that never held the last blocks. So `sign` waits for every seat's offer, unless the operator names those to go without.
 
+**What an attack on the first version found.** One liar could defeat it in two ways. It could offer a certificate above every ledger without its block, and then nobody could reach "the highest certified block": now the logs
+take over where the bodies end. Or it could let some sign one plan, then reveal a private witness and have the rest sign another, and nobody may sign twice: now a signer must be given the restart's hash from outside the folder.
+
 **Tried.** `RescueTest`: seven processes at some 300 payments a second. In one case three lose their disks, four signatures are refused and five restart the network. In the other no surviving ledger has the last receipts'
 blocks, and they come back from the event logs with the same positions.

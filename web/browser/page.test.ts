@@ -40,6 +40,13 @@ test.describe("with a seat to spare", () => {
   });
 });
 
+test("the network's page shows an open proposal", async ({ browser, network }) => {
+  await network.commons("roster", "issue", "bob", "500", "--as", "operator0");
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  await alice.open("Network");
+  await expect(alice.page.getByRole("main")).toContainText(/Issue 500 credits to 1-95.*1 of the 3 approvals/);
+});
+
 test("on a phone, by keyboard alone, with slips caught before anything is sent", async ({ browser, network }) => {
   const alice = await Person.arrive(browser, network, { key: "alice", ...PHONE });
   const { page } = alice;

@@ -25,6 +25,7 @@ import {
   type WholePost,
 } from "../src/state.ts";
 import { decode, fromHex, hasBit, record, toHex, varint } from "../src/wire.ts";
+import { Federation, rosterOf } from "./federation.ts";
 
 interface Vector {
   readonly name: string;
@@ -94,3 +95,12 @@ function summary(value: Found): string {
   if ("supply" in value) return `supply ${value.supply}`;
   return value.text ? new TextDecoder().decode(value.text) : "erased";
 }
+
+test("a verifier says when the network has certified a version that it does not know", async () => {
+  const coops = new Federation(rosterOf(0n, [0, 1, 2, 3]));
+  const verifier = new Verifier(coops.network);
+  await verifier.learnGenesis(coops.genesis);
+  assert.equal(verifier.unknownVersion, undefined);
+  await verifier.learnEpoch(coops.handOver({ ...rosterOf(1n, [0, 1, 2, 3]), version: 99n }));
+  assert.equal(verifier.unknownVersion, 99n);
+});

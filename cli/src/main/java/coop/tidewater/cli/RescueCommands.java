@@ -4,10 +4,11 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.rescue.Rescue;
+import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +34,15 @@ final class RescueCommands {
         }
     }
 
+    static final class Absent {
+        @Option(
+                names = "--without",
+                split = ",",
+                paramLabel = "ID",
+                description = "Nodes whose offers are neither awaited nor read.")
+        private Set<Integer> seats = new HashSet<>();
+    }
+
     @Command(
             name = "offer",
             description = "1. Put your node's newest blocks and events in the folder, even if it has none.")
@@ -43,21 +53,35 @@ final class RescueCommands {
     }
 
     @Command(
-            name = "sign",
-            description = "2. Sign the restart. There is no way back: your node gives up the epoch that has stopped.")
-    void sign(
-            @Mixin Home home,
-            @Mixin Place place,
-            @Option(names = "--without", split = ",", paramLabel = "ID", description = "Nodes that will make no offer.")
-                    @Nullable
-                    Set<Integer> absent)
-            throws IOException {
+            name = "plan",
+            description = "2. For one operator whose node has its data: work out the restart, and print its hash.")
+    void plan(@Mixin Home home, @Mixin Place place, @Mixin Absent absent) throws IOException {
         try (Rescue rescue = place.open(home)) {
-            rescue.sign(absent == null ? Set.of() : absent);
+            rescue.plan(absent.seats);
         }
     }
 
-    @Command(name = "finish", description = "3. Once more than two thirds have signed, take the restart in.")
+    @Command(
+            name = "sign",
+            description =
+                    "3. Check the plan, and sign it. There is no way back: your node gives up the epoch that has stopped.")
+    void sign(
+            @Mixin Home home,
+            @Mixin Place place,
+            @Mixin Absent absent,
+            @Option(
+                            names = "--restart",
+                            required = true,
+                            paramLabel = "HASH",
+                            description = "The hash that all operators were told.")
+                    String restart)
+            throws IOException {
+        try (Rescue rescue = place.open(home)) {
+            rescue.sign(Hash.fromHex(restart), absent.seats);
+        }
+    }
+
+    @Command(name = "finish", description = "4. Once more than two thirds have signed, take the restart in.")
     void finish(@Mixin Home home, @Mixin Place place) throws IOException {
         try (Rescue rescue = place.open(home)) {
             rescue.finish();

@@ -1,28 +1,28 @@
 package coop.tidewater.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import coop.tidewater.protocol.crypto.BlsSecretKey;
-import coop.tidewater.protocol.state.Candidate;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
-import java.nio.file.Path;
-import coop.tidewater.cli.demo.Ports;
-import coop.tidewater.cli.founding.SharedFolder;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.SigningKey;
-import org.junit.jupiter.api.io.TempDir;
+import coop.tidewater.protocol.state.Candidate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Four co-ops found a network from a shared folder. The one with the lowest id can only dial out. */
 @Timeout(120)
@@ -43,7 +43,10 @@ class FoundingTest {
     @BeforeEach
     void makeKeys() throws IOException {
         for (int id = 0; id < 4; id++) {
-            terminal.succeeds("coop" + id, "coop init --share @shared --id " + id + " --address " + (id == 0 ? "none" : ports.peers().get(id)));
+            terminal.succeeds(
+                    "coop" + id,
+                    "coop init --share @shared --id " + id + " --address "
+                            + (id == 0 ? "none" : ports.peers().get(id)));
         }
         share("network.conf", "name = Four\ntime = 2026-01-01T00:00:00Z\n");
     }
@@ -55,12 +58,20 @@ class FoundingTest {
 
     @Test
     void whatWasImportedIsThereAndTheNodeThatOnlyDialsOutCounts() throws IOException {
-        share("members.csv", MEMBERS + "Ada,2,%s,500,yes\nBo,3,%s,7,no\n".formatted(ada, NewKey.forEnrolment(SigningKey.generate()).code()));
+        share(
+                "members.csv",
+                MEMBERS
+                        + "Ada,2,%s,500,yes\nBo,3,%s,7,no\n"
+                                .formatted(
+                                        ada,
+                                        NewKey.forEnrolment(SigningKey.generate())
+                                                .code()));
         share("spaces.csv", "space;open;admin\nNotices;no;Ada\n");
         share("roles.csv", "space,member,role\nNotices,Bo,moderator\n");
         share("posts.csv", "space,member,text\nNotices,Bo,\"Two lines,\nand a comma\"\n");
         for (int id = 0; id < 4; id++) {
-            assertThat(terminal.succeeds("coop" + id, found(id))).contains("2 members, 507 credits, 1 spaces and 1 posts");
+            assertThat(terminal.succeeds("coop" + id, found(id)))
+                    .contains("2 members, 507 credits, 1 spaces and 1 posts");
         }
         // The three are only just a supermajority.
         IntStream.range(0, 3).forEach(this::start);
@@ -69,25 +80,36 @@ class FoundingTest {
         assertThat(folder.resolve("coop3/founded/accounts.csv")).content().contains("Bo,1-95");
         assertThat(terminal.succeeds("coop1", "balance 1-95")).contains("7 credits");
         assertThat(terminal.succeeds("coop1", "space read 0")).contains("and a comma");
-        assertThat(terminal.succeeds("coop0", "doctor " + node(0).configFile())).contains("only dials out", "can lose 0 more");
+        assertThat(terminal.succeeds("coop0", "doctor " + node(0).configFile()))
+                .contains("only dials out", "can lose 0 more");
 
         Files.delete(node(3).keyFile());
-        terminal.succeeds("coop3", "coop init --id 3 --new-node-key --address " + ports.peers().get(3));
+        terminal.succeeds(
+                "coop3",
+                "coop init --id 3 --new-node-key --address " + ports.peers().get(3));
         start(3);
-        assertThat(terminal.fails("coop3", "doctor " + node(3).configFile() + " --node " + ports.api().get(1))).contains("they are not those of seat 3");
+        assertThat(terminal.fails(
+                        "coop3",
+                        "doctor " + node(3).configFile() + " --node "
+                                + ports.api().get(1)))
+                .contains("they are not those of seat 3");
         assertThat(running.getLast().status().isServing()).isFalse();
     }
 
     @Test
     void nothingIsFoundedOnAKeyThatNobodyIsProvedToHold() throws IOException {
-        String unproved = new NewKey(SigningKey.generate().publicKey(), NewKey.fromCode(ada).possession()).code();
+        String unproved = new NewKey(
+                        SigningKey.generate().publicKey(), NewKey.fromCode(ada).possession())
+                .code();
         share("members.csv", MEMBERS + "Ada,0,%s,1,no\nBo,0,%s,1,no\nCy,9,%s,1,no\n".formatted(ada, unproved, ada));
-        assertThat(terminal.fails("coop0", found(0))).contains("line 3: the code does not prove", "line 4: no descriptor has the id '9'");
+        assertThat(terminal.fails("coop0", found(0)))
+                .contains("line 3: the code does not prove", "line 4: no descriptor has the id '9'");
         share("members.csv", MEMBERS);
 
         Path file = folder.resolve("shared/3.descriptor");
         Candidate honest = SharedFolder.readDescriptor(file);
-        HexFile.write(file, "", new Candidate(honest.seat(), BlsSecretKey.generate().provePossession())::encode);
+        HexFile.write(
+                file, "", new Candidate(honest.seat(), BlsSecretKey.generate().provePossession())::encode);
         assertThat(terminal.fails("coop0", found(0))).contains("3.descriptor does not prove");
 
         Files.delete(file);
@@ -97,7 +119,8 @@ class FoundingTest {
     }
 
     private String found(int id) {
-        return "coop found @shared --api " + ports.api().get(id) + " --listen " + ports.peers().get(id);
+        return "coop found @shared --api " + ports.api().get(id) + " --listen "
+                + ports.peers().get(id);
     }
 
     private void share(String name, String text) throws IOException {

@@ -4,6 +4,10 @@ import static coop.tidewater.cli.SevenCoops.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,7 @@ class RescueTest {
 
     private final Path folder;
     private final SevenCoops coops;
+    private String restart = "";
 
     RescueTest(@TempDir Path folder) throws IOException {
         this.folder = folder;
@@ -54,8 +59,11 @@ class RescueTest {
 
         each("offer", 0, 1, 2, 3, 4, 5);
         Files.writeString(folder.resolve("rescue/6.offer"), "nonsense");
-        assertThat(coops.fails(0, step("sign", 0))).contains("6.offer is passed over", "[6] have not offered");
+        assertThat(coops.fails(0, step("plan", 0))).contains("6.offer is passed over", "[6] have not offered");
         each("offer", 6);
+        plan();
+        assertThat(coops.fails(0, step("sign", 0).replace(restart, Hash.ZERO.toString())))
+                .contains("another restart");
         each("sign", SURVIVORS);
         assertThat(coops.fails(0, step("finish", 0))).contains("only 4 of the 5 signatures");
         each("sign", 4);
@@ -85,6 +93,8 @@ class RescueTest {
     void blocksThatOnlyTheEventLogsDecideAreSaved() throws Exception {
         coops.kill(0);
         coops.awaitReceipts();
+        var newestBlock = new Encoder();
+        Anchor.of(coops.newestReceipt().block()).encode(newestBlock);
         coops.kill(1, 2, 3, 4, 5, 6);
         loseDisks(LOST);
         for (int id : List.of(1, 2, 3)) {
@@ -98,8 +108,18 @@ class RescueTest {
         }
 
         each("offer", ALL);
-        assertThat(coops.run(0, step("sign", 0))).containsPattern("saves [1-9]\\d* blocks");
-        each("sign", 1, 2, 3, 4, 5, 6);
+        // A liar shows the certificate of a later block than any ledger has, and keeps the block.
+        byte[] bare = new Encoder()
+                .varint(0)
+                .raw(newestBlock.toBytes())
+                .varint(0)
+                .varint(0)
+                .toBytes();
+        Files.write(
+                folder.resolve("rescue/99.offer"),
+                new Encoder().bytes(bare).raw(new byte[Signature.BYTES]).toBytes());
+        assertThat(plan()).containsPattern("saves [1-9]\\d* blocks");
+        each("sign", ALL);
         each("finish", ALL);
         coops.start(ALL);
         coops.awaitReceipts();
@@ -113,6 +133,12 @@ class RescueTest {
         }
     }
 
+    private String plan() {
+        String said = coops.run(0, step("plan", 0)).strip();
+        restart = said.substring(said.lastIndexOf(' ') + 1);
+        return said;
+    }
+
     private void each(String step, int... ids) {
         for (int id : ids) {
             coops.run(id, step(step, id));
@@ -120,6 +146,7 @@ class RescueTest {
     }
 
     private String step(String name, int id) {
-        return "rescue " + name + " " + coops.node(id).configFile() + " @rescue";
+        return "rescue " + name + " " + coops.node(id).configFile() + " @rescue"
+                + (name.equals("sign") ? " --restart " + restart : "");
     }
 }

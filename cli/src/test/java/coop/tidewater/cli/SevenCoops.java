@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -157,6 +158,14 @@ final class SevenCoops implements AutoCloseable {
         } catch (InterruptedException stopped) {
             // That is how it ends.
         }
+    }
+
+    Receipt newestReceipt() {
+        return payments.stream()
+                .filter(CompletableFuture::isDone)
+                .map(paid -> paid.join().receipt)
+                .max(Comparator.comparingLong(Receipt::position))
+                .orElseThrow();
     }
 
     /** More than were in flight, so that some are for payments made after this call. */

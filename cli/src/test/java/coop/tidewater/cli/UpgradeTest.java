@@ -113,7 +113,8 @@ class UpgradeTest {
                 """);
         String link = patch(
                 "node/src/main/java/coop/tidewater/node/net/Link.java",
-                "Unpooled.wrappedBuffer(frame)", "Unpooled.wrappedBuffer(inverted(frame, Integer.BYTES))",
+                "Unpooled.wrappedBuffer(frame)",
+                "Unpooled.wrappedBuffer(inverted(frame, Integer.BYTES))",
                 "private void receive(byte[] frame) {",
                 """
                 private byte[] inverted(byte[] frame, int from) {
@@ -127,7 +128,8 @@ class UpgradeTest {
                 private void receive(byte[] sent) {
                     byte[] frame = inverted(sent, 0);""");
         String[] arguments = {
-            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules, link};
+            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules, link
+        };
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))
                 .isZero();
     }

@@ -25,36 +25,41 @@ record LastBlocks(Ledger ledger, Remains remains) {
     /** A block that lacks only its certificate, and the roster that must give it. */
     record Uncertified(BlockHeader header, Roster roster) {}
 
-    /** The last of them is the restart. Empty if the ledger has no state, or one too old to reach them. */
+    /**
+     * The last of them is the restart. Empty if the ledger has no state, or one too old to reach the highest certified block. A liar
+     * may show that block's certificate and keep its body, so the logs take over wherever the bodies end.
+     */
     List<Uncertified> derive() {
-        if (!ledger.hasState() || !reachesTop()) {
+        if (!ledger.hasState() || !remains.holds(ledger.certified())) {
             return List.of();
         }
+        for (Optional<Block> next = nextBlock(); next.isPresent(); next = nextBlock()) {
+            ledger.replay(next.get());
+            ledger.certify(next.get().certified());
+        }
         var blocks = new ArrayList<Uncertified>();
-        Roster roster = ledger.roster();
+        for (long epoch = -1; epoch < ledger.roster().epoch(); ) {
+            epoch = ledger.roster().epoch();
+            applyDecided(ledger.roster(), blocks);
+        }
+        Roster last = ledger.roster();
+        blocks.add(new Uncertified(ledger.restart().header(), last));
+        return remains.isKeptBy(blocks.stream().map(Uncertified::header).toList()) ? blocks : List.of();
+    }
+
+    private Optional<Block> nextBlock() {
+        return remains.block(ledger.applied().height() + 1);
+    }
+
+    /** If a round ends the epoch, the ledger passes over the rest. */
+    private void applyDecided(Roster roster, List<Uncertified> blocks) {
         for (OrderedRound round : decide(roster)) {
             List<CheckedEvent> events = round.events().stream()
                     .map(event -> CheckedEvent.of(event, network(), roster))
                     .toList();
-            // If one of these ends the epoch, the ledger passes over the rest.
             ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
                     .ifPresent(applied -> blocks.add(new Uncertified(applied.header(), roster)));
         }
-        Roster last = ledger.roster();
-        blocks.add(new Uncertified(ledger.restart().header(), last));
-        return blocks;
-    }
-
-    private boolean reachesTop() {
-        while (ledger.applied().height() < remains.top().height()) {
-            Optional<Block> next = remains.block(ledger.applied().height() + 1);
-            if (next.isEmpty()) {
-                return false;
-            }
-            ledger.replay(next.get());
-            ledger.certify(next.get().certified());
-        }
-        return ledger.applied().equals(remains.top());
     }
 
     /** One graph takes all the logs. A decided round raises its floor as a certificate would, which may let more events in. */
@@ -65,9 +70,9 @@ record LastBlocks(Ledger ledger, Remains remains) {
                 ticket.signature());
         var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()), Memo.NONE, tickets);
         var decided = new ArrayList<OrderedRound>();
-        var waiting = new ArrayList<>(remains.events());
+        var waiting = new ArrayList<>(remains.eventsOf(roster.epoch()));
         waiting.sort(Comparator.comparingLong(Event::round));
-        long settledRound = remains.top().nextRound() - 1;
+        long settledRound = ledger.applied().nextRound() - 1;
         for (boolean hasMoved = true; hasMoved; ) {
             graph.certifiedThrough(settledRound);
             hasMoved = waiting.removeIf(event -> graph.add(event) == Admission.ADDED);

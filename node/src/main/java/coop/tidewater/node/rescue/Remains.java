@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What is left on one disk or on many: rosters, the newest certified blocks, and events. It takes in only what verifies. */
 final class Remains {
@@ -78,14 +79,13 @@ final class Remains {
         }
     }
 
-    /** Only the newest epoch has anything left to decide. */
     private void add(Message message) {
         Event event = message instanceof CompactEvent compact ? compact.wholeEvent() : null;
         if (event == null) {
             throw new MalformedException("it holds something else than events");
         }
-        if (event.epoch() == changes.size() && !events.containsKey(event.hash())) {
-            Roster roster = newestRoster();
+        if (event.epoch() <= changes.size() && !events.containsKey(event.hash())) {
+            Roster roster = roster((int) event.epoch());
             require(
                     EventLimits.allow(CompactEvent.whole(event), roster.size())
                             && roster.seat(event.creator())
@@ -119,14 +119,26 @@ final class Remains {
         return top.header();
     }
 
+    /** Whether those blocks form one chain that goes on from the highest certified block, or through it. */
+    boolean isKeptBy(List<BlockHeader> headers) {
+        Hash network = genesis.hash();
+        return IntStream.range(1, headers.size())
+                        .allMatch(at -> headers.get(at)
+                                .previous()
+                                .equals(headers.get(at - 1).hash(network)))
+                && headers.stream().anyMatch(header -> header.previous().equals(top().hash(network)));
+    }
+
     Optional<Block> block(long height) {
         return Optional.ofNullable(blocks.get(height));
     }
 
-    /** Those of the newest roster. */
-    List<Event> events() {
-        return events.values().stream()
-                .filter(event -> event.epoch() == changes.size())
-                .toList();
+    List<Event> eventsOf(long epoch) {
+        return events.values().stream().filter(event -> event.epoch() == epoch).toList();
+    }
+
+    /** It grows with anything new. */
+    long size() {
+        return top().height() + blocks.size() + events.size();
     }
 }

@@ -12,11 +12,11 @@ import coop.tidewater.node.rescue.RescueFolder.RescuePlan;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
 
 /**
  * One stopped node's part in restarting a network that has lost a third of its disks. Each {@linkplain #offer offers} what it has left,
- * {@linkplain #sign signs} the blocks that all the offers decide and one more that ends the epoch, and {@linkplain #finish takes} those in
+ * {@linkplain #sign signs} a {@linkplain #plan plan} of the blocks that all the offers decide and one more that ends the epoch, and {@linkplain #finish takes} those in
  * with their certificates. docs/RECOVERY.md says why that is safe.
  */
 public final class Rescue implements AutoCloseable {
@@ -83,73 +83,75 @@ public final class Rescue implements AutoCloseable {
         return Remains.encode(ledger.epochChanges(0, Integer.MAX_VALUE), ledger.certified(), blocks, logged);
     }
 
-    /** @param absent the seats that the operator agrees to go on without */
-    public void sign(Set<Integer> absent) throws IOException {
+    /**
+     * Signs nothing, and replaces any earlier plan.
+     *
+     * @param absent the seats whose offers the operator agrees to go on without
+     */
+    public void plan(Set<Integer> absent) throws IOException {
         var remains = new Remains(genesis);
         remains.add(ownRemains());
-        List<Integer> awaited = folder.gatherInto(remains, say).stream()
-                .filter(seat -> !absent.contains(seat))
-                .toList();
+        folder.gatherInto(remains, absent, say);
+        var plan = new RescuePlan(
+                remains.bytes(),
+                derive(remains).stream().map(Uncertified::header).toList());
         check(
-                awaited.isEmpty(),
-                "the nodes " + awaited
-                        + " have not offered, and may hold the only trace of a receipt. Wait for them, or name them with --without");
-        Version.adviceFor(remains.newestRoster().version()).ifPresent(advice -> check(false, advice));
+                !plan.headers().isEmpty(),
+                "this node's state does not reach block " + remains.top().height() + ". Have another make the plan");
+        folder.propose(plan);
+        say.accept(
+                "The network would restart at block %d, position %d. That saves %d blocks that have no certificate. Tell all operators this hash: %s"
+                        .formatted(
+                                plan.restart().height(),
+                                plan.restart().position(),
+                                plan.headers().size() - 1,
+                                plan.restart().hash(genesis.hash())));
+    }
 
-        List<BlockHeader> derived = new LastBlocks(ledger, remains)
-                .derive().stream().map(Uncertified::header).toList();
-        if (!derived.isEmpty()) {
-            folder.propose(new RescuePlan(remains.bytes(), derived));
-        }
-        RescuePlan plan = plan();
-        if (derived.isEmpty()) {
-            requireVouchedFor(plan, remains);
-        } else {
-            check(
-                    derived.equals(plan.headers()),
-                    "the plan in " + folder.path()
-                            + " is not what the offers and this node's own log decide, so nothing was signed. If nobody has signed it, remove the file plan");
-        }
-        lastSigned.restartAt(plan.restart().nextEpoch(), plan.restart().hash(genesis.hash()));
+    /** @param restart agreed on apart from the folder, so that nobody can split the signatures between two plans */
+    public void sign(Hash restart, Set<Integer> absent) throws IOException {
+        RescuePlan plan = readPlan();
+        check(
+                plan.restart().hash(genesis.hash()).equals(restart),
+                "the plan in " + folder.path() + " is of another restart");
+        var remains = new Remains(genesis);
+        remains.add(plan.remains());
+        remains.add(ownRemains());
+        List<String> news = folder.gatherInto(remains, absent, say);
+        List<Uncertified> derived = derive(remains);
+        check(
+                remains.isKeptBy(plan.headers())
+                        && (derived.isEmpty() || derived.getLast().header().equals(plan.restart())),
+                "the plan is not what the offers and this node's own disk decide, so nothing was signed"
+                        + (news.isEmpty() ? "" : ". It lacks parts of " + news));
+        // A node without the state cannot work the blocks out, but one of more signers than can be lying has.
+        Roster roster = remains.newestRoster();
+        check(
+                !derived.isEmpty() || signersOf(plan, roster) > roster.tolerated(),
+                "this node has no current state, so %d others must sign first. If fewer have one, copy data/ledger from one of them"
+                        .formatted(roster.tolerated() + 1));
+
+        lastSigned.restartAt(plan.restart().nextEpoch(), restart);
         data.declareNew();
         folder.sign(
                 id,
                 plan.headers().stream()
                         .map(header -> keys.blockKey().sign(header.hash(genesis.hash())))
                         .toList());
-        say.accept("Signed the restart %s, at block %d and position %d. It saves %d blocks that had no certificate. %s."
-                .formatted(
-                        plan.restart().hash(genesis.hash()),
-                        plan.restart().height(),
-                        plan.restart().position(),
-                        plan.headers().size() - 1,
-                        tally(plan, remains.newestRoster())));
+        say.accept("Signed. " + tally(plan, roster) + ".");
     }
 
-    private RescuePlan plan() throws IOException {
-        return folder.plan()
-                .orElseThrow(() ->
-                        new SetupException("there is no plan yet. A node that still has its state must sign first"));
+    private List<Uncertified> derive(Remains remains) {
+        Version.adviceFor(remains.newestRoster().version()).ifPresent(advice -> check(false, advice));
+        return new LastBlocks(ledger, remains).derive();
     }
 
-    /** A node without the state cannot work the blocks out, but one of more signers than can be lying has. */
-    private void requireVouchedFor(RescuePlan plan, Remains remains) throws IOException {
-        BlockHeader before = remains.top();
-        for (BlockHeader header : plan.headers()) {
-            check(
-                    header.previous().equals(before.hash(genesis.hash())),
-                    "the plan does not follow from the highest certified block");
-            before = header;
-        }
-        Roster roster = remains.newestRoster();
-        check(
-                signersOf(plan, roster) > roster.tolerated(),
-                "this node has no current state, so %d others must sign first. If fewer have one, copy data/ledger from one of them"
-                        .formatted(roster.tolerated() + 1));
+    private RescuePlan readPlan() throws IOException {
+        return folder.plan().orElseThrow(() -> new SetupException("there is no plan in " + folder.path() + " yet"));
     }
 
     private int signersOf(RescuePlan plan, Roster roster) throws IOException {
-        return folder.shares(plan.headers().size() - 1, plan.restart(), roster).size();
+        return folder.shares(plan, plan.restart(), roster).size();
     }
 
     private String tally(RescuePlan plan, Roster roster) throws IOException {
@@ -158,15 +160,18 @@ public final class Rescue implements AutoCloseable {
     }
 
     public void finish() throws IOException {
-        RescuePlan plan = plan();
+        RescuePlan plan = readPlan();
         var remains = new Remains(genesis);
         remains.add(plan.remains());
         Roster roster = remains.newestRoster();
         check(signersOf(plan, roster) >= roster.supermajority(), "only " + tally(plan, roster));
 
         var certified = new ArrayList<CertifiedHeader>();
-        for (Uncertified block : new LastBlocks(ledger, remains).derive()) {
-            SortedMap<Integer, BlsSignature> shares = folder.shares(certified.size(), block.header(), block.roster());
+        List<Uncertified> derived = derive(remains);
+        // A node that is further behind than the plan begins catches up in the usual way.
+        boolean isInPlan = derived.stream().map(Uncertified::header).allMatch(plan.headers()::contains);
+        for (Uncertified block : isInPlan ? derived : List.<Uncertified>of()) {
+            SortedMap<Integer, BlsSignature> shares = folder.shares(plan, block.header(), block.roster());
             check(
                     shares.size() >= block.roster().supermajority(),
                     "block " + block.header().height() + " lacks signatures");

@@ -2,6 +2,7 @@ package coop.tidewater.node.rescue;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
@@ -18,19 +19,22 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The files that operators share for a rescue. Anybody may have written any of them, so each is checked when it is read. */
 record RescueFolder(Path path, Hash network) {
     private static final String OFFER_DOMAIN = "commons/rescue-offer/1";
 
-    /** What the first signer found, and the blocks that follow from it. The last is the restart. */
+    /** What one node has found, and the blocks that follow from it. The last is the restart. */
     record RescuePlan(byte[] remains, List<BlockHeader> headers) {
         BlockHeader restart() {
             return headers.getLast();
@@ -46,27 +50,47 @@ record RescueFolder(Path path, Hash network) {
         write(id + ".offer", out);
     }
 
-    /** Adds every offer that verifies, and gives the ids of the seats of the newest roster that have made none. */
-    List<Integer> gatherInto(Remains remains, Consumer<String> complaints) throws IOException {
+    /**
+     * Adds the offers of all seats but the absent, and says which held anything new.
+     *
+     * @throws SetupException if a seat of the newest roster has made none that verifies
+     */
+    List<String> gatherInto(Remains remains, Set<Integer> absent, Consumer<String> complaints) throws IOException {
         var offers = new HashMap<String, SignedOffer>();
+        var news = new ArrayList<String>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*.offer")) {
             for (Path file : files) {
+                String name = file.getFileName().toString();
+                long sizeBefore = remains.size();
                 try {
-                    var in = new Decoder(Files.readAllBytes(file));
-                    byte[] offered = in.bytes(Integer.MAX_VALUE);
-                    remains.add(offered);
-                    offers.put(file.getFileName().toString(), new SignedOffer(Hash.of(offered), Signature.decode(in)));
+                    if (absent.stream().noneMatch(id -> name.equals(id + ".offer"))) {
+                        var in = new Decoder(Files.readAllBytes(file));
+                        byte[] offered = in.bytes(Integer.MAX_VALUE);
+                        remains.add(offered);
+                        offers.put(name, new SignedOffer(Hash.of(offered), Signature.decode(in)));
+                    }
                 } catch (MalformedException e) {
                     complaints.accept(file + " is passed over: " + e.getMessage());
                 }
+                if (remains.size() > sizeBefore) {
+                    news.add(name);
+                }
             }
         }
-        return remains.newestRoster().seats().stream()
-                .filter(seat -> Optional.ofNullable(offers.get(seat.id() + ".offer"))
-                        .filter(offer -> seat.nodeKey().verifies(message(offer.digest), offer.signature))
-                        .isEmpty())
+        List<Integer> awaited = remains.newestRoster().seats().stream()
+                .filter(seat -> !absent.contains(seat.id()) && !isBy(seat, offers.get(seat.id() + ".offer")))
                 .map(Seat::id)
                 .toList();
+        if (!awaited.isEmpty()) {
+            throw new SetupException(
+                    "the nodes " + awaited
+                            + " have not offered, and may hold the only trace of a receipt. Wait for them, or name them with --without");
+        }
+        return news;
+    }
+
+    private boolean isBy(Seat seat, @Nullable SignedOffer offer) {
+        return offer != null && seat.nodeKey().verifies(message(offer.digest), offer.signature);
     }
 
     private byte[] message(Hash digest) {
@@ -84,19 +108,17 @@ record RescueFolder(Path path, Hash network) {
         });
     }
 
-    /** If another signer has been quicker, its plan stays. */
     void propose(RescuePlan plan) throws IOException {
-        if (!Files.exists(path.resolve("plan"))) {
-            write("plan", new Encoder().bytes(plan.remains).list(plan.headers, BlockHeader::encode));
-        }
+        write("plan", new Encoder().bytes(plan.remains).list(plan.headers, BlockHeader::encode));
     }
 
     void sign(int id, List<BlsSignature> shares) throws IOException {
         write(id + ".signed", new Encoder().list(shares, BlsSignature::encode));
     }
 
-    /** The good signatures on the plan's block at that index, by creator number. */
-    SortedMap<Integer, BlsSignature> shares(int index, BlockHeader header, Roster roster) throws IOException {
+    /** The good signatures on one of the plan's blocks, by creator number. */
+    SortedMap<Integer, BlsSignature> shares(RescuePlan plan, BlockHeader header, Roster roster) throws IOException {
+        int index = Math.max(0, plan.headers.indexOf(header));
         var shares = new TreeMap<Integer, BlsSignature>();
         for (Seat seat : roster.seats()) {
             try {
