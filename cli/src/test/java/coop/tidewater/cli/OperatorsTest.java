@@ -101,7 +101,7 @@ class OperatorsTest {
         succeeds("coop0", "key new dora");
         assertThat(terminal.fails("coop0", "enrol dora --as steward"))
                 .contains("the co-op has used up its memory budget", "voted a larger budget");
-        assertThat(succeeds("coop0", "status")).contains("4 co-ops use", "co-op 0: memory 960 bytes (96%)");
+        assertThat(succeeds("coop0", "status")).contains("4 co-ops use", "co-op 0: memory 1.1 kB (108%)");
 
         enact("budget 0 --memory 1.5MB", 0, 1, 2);
         succeeds("coop0", "enrol dora --as steward");
