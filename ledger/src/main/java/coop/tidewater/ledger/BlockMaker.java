@@ -132,8 +132,8 @@ final class BlockMaker {
                 ForkJoinTask.adapt(() -> new Outcomes(leaves)).fork();
         ForkJoinTask<EncodedBody> encoding =
                 ForkJoinTask.adapt(() -> new EncodedBody(body.bytes())).fork();
-        SortedGroups lines = BlockLines.write(leaves, last.position() + 1, timeMillis, state.chains());
-        Hash stateRoot = state.seal();
+        var lines = new BlockLines(leaves, last.position() + 1, timeMillis);
+        Hash stateRoot = state.seal(lines);
         EncodedBody encoded = encoding.join();
         Outcomes outcomes = hashing.join();
         var header = new BlockHeader(
@@ -150,7 +150,7 @@ final class BlockMaker {
                 eventsHash,
                 nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
         newest = new Applied(header, nextRoster);
-        uncertified.addLast(new Link(newest, encoded.bytes, outcomes, lines));
+        uncertified.addLast(new Link(newest, encoded.bytes, outcomes, lines.written()));
         return newest;
     }
 

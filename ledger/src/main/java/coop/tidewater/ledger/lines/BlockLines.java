@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.lines;
 
+import java.util.ArrayList;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
@@ -11,107 +15,104 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Writes a block's lines. They depend on nothing but the block and the accounts' chains, so an archive, which has no
- * state, makes the same ones as a node.
+ * A block's lines. They depend on nothing but the block and the accounts' chains, so an archive, which has no state, makes
+ * the same ones as a node. They are written in slices, side by side, while the accounts' records are at hand to be hashed.
  */
 public final class BlockLines {
-    /** The accounts' chains. Each is read once and set once. */
-    public interface Chains {
-        LineChain get(long account);
-
-        void set(long account, LineChain chain);
-    }
-
-    /** More lines than this are hashed in slices, side by side, as the state's records are. */
-    private static final int SLICE_LINES = 2048;
-
     private final List<BlockBody.Leaf> leaves;
     private final long firstPosition;
     private final long timeMillis;
     /** For each line, its account in the high half and its leaf in the low. */
     private final long[] lines;
-    /** Where each account's lines begin, and where the last one's end. */
-    private final int[] starts;
 
-    private final LineChain[] chains;
+    private final SortedMap<Long, Slice> slices = new ConcurrentSkipListMap<>();
 
-    private BlockLines(List<BlockBody.Leaf> leaves, long firstPosition, long timeMillis) {
+    public BlockLines(List<BlockBody.Leaf> leaves, long firstPosition, long timeMillis) {
         this.leaves = leaves;
         this.firstPosition = firstPosition;
         this.timeMillis = timeMillis;
-        this.lines = sortedLines(leaves);
-        this.starts = IntStream.rangeClosed(0, lines.length)
-                .filter(line -> line == 0 || line == lines.length || accountOf(line) != accountOf(line - 1))
-                .toArray();
-        this.chains = new LineChain[starts.length - 1];
-    }
-
-    /** Extends the chains, and gives the lines. */
-    public static SortedGroups write(List<BlockBody.Leaf> leaves, long firstPosition, long timeMillis, Chains chains) {
-        return new BlockLines(leaves, firstPosition, timeMillis).write(chains);
-    }
-
-    private static long[] sortedLines(List<BlockBody.Leaf> leaves) {
-        LongStream.Builder lines = LongStream.builder();
+        LongStream.Builder unsorted = LongStream.builder();
         for (int index = 0; index < leaves.size(); index++) {
             int leaf = index;
-            StatementLine.forEachParty(leaves.get(leaf), account -> lines.add(account << Integer.SIZE | leaf));
+            StatementLine.forEachParty(leaves.get(leaf), account -> unsorted.add(account << Integer.SIZE | leaf));
         }
-        long[] all = lines.build().toArray();
-        Arrays.sort(all);
-        return all;
+        this.lines = unsorted.build().toArray();
+        Arrays.sort(lines);
     }
 
-    private SortedGroups write(Chains held) {
-        Arrays.setAll(chains, party -> held.get(accountOf(starts[party])));
-        int[] slices = IntStream.range(0, starts.length)
-                .filter(party -> party == 0
-                        || party == chains.length
-                        || starts[party] / SLICE_LINES != starts[party - 1] / SLICE_LINES)
-                .toArray();
-        List<SheetWriter.Written> written = IntStream.range(1, slices.length)
-                .parallel()
-                .mapToObj(slice -> write(slices[slice - 1], slices[slice]))
-                .toList();
-        for (int party = 0; party < chains.length; party++) {
-            held.set(accountOf(starts[party]), chains[party]);
-        }
-        return new SheetWriter.Written(
-                        written.stream()
-                                .flatMap(part -> part.entries().stream())
-                                .toList(),
-                        written.stream().flatMap(part -> part.sheets().stream()).toList())
-                .open();
+    /** Those that have lines, in order. */
+    public LongStream accounts() {
+        return IntStream.range(0, lines.length)
+                .filter(line -> line == 0 || accountOf(line) != accountOf(line - 1))
+                .mapToLong(this::accountOf);
     }
 
-    private SheetWriter.Written write(int firstParty, int endParty) {
-        var sheets = new SheetWriter();
-        var encoded = new Encoder();
-        for (int party = firstParty; party < endParty; party++) {
-            for (int line = starts[party]; line < starts[party + 1]; ) {
-                LineGroup group = nextGroup(party, line, encoded.clear());
-                sheets.accept(group);
-                line += group.count();
-            }
-        }
-        return sheets.finish();
+    /** Any thread may call this. */
+    public Slice sliceFrom(long firstAccount) {
+        int found = Arrays.binarySearch(lines, firstAccount << Integer.SIZE);
+        var slice = new Slice(found < 0 ? -found - 1 : found);
+        slices.put(firstAccount, slice);
+        return slice;
     }
 
-    private LineGroup nextGroup(int party, int first, Encoder encoded) {
-        long account = accountOf(first);
-        LineChain before = chains[party];
-        LineGroup.Numbers signed = LineGroup.Numbers.NONE;
-        int end = first;
-        for (; end < starts[party + 1] && encoded.size() < LineGroup.FULL_BYTES; end++) {
-            int leaf = (int) lines[end];
-            StatementLine line = StatementLine.of(account, leaves.get(leaf), firstPosition + leaf, timeMillis);
-            chains[party] = chains[party].extend(line, encoded);
-            signed = signed.and(LineGroup.Numbers.of(line));
+    /** Once every account that has lines has had them written, in one slice or another. */
+    public SortedGroups written() {
+        var entries = new ArrayList<SheetDirectory.Entry>();
+        var sheets = new ArrayList<byte[]>();
+        int count = 0;
+        for (Slice slice : slices.values()) {
+            SheetWriter.Written written = slice.sheets.finish();
+            entries.addAll(written.entries());
+            sheets.addAll(written.sheets());
+            count += slice.next - slice.first;
         }
-        return new LineGroup(account, end - first, signed, new LinePage(before, encoded.toBytes()));
+        if (count != lines.length) {
+            throw new IllegalStateException("an account has a line in this block, but its record has not changed");
+        }
+        return new SheetWriter.Written(entries, sheets).open();
     }
 
     private long accountOf(int line) {
         return lines[line] >>> Integer.SIZE;
+    }
+
+    /** Takes accounts in ascending order. */
+    public final class Slice {
+        private final SheetWriter sheets = new SheetWriter();
+        private final Encoder encoded = new Encoder();
+        private final int first;
+        private int next;
+
+        private Slice(int first) {
+            this.first = first;
+            this.next = first;
+        }
+
+        /** Writes the account's lines, if it has any, and gives the chain that ends with them. */
+        public LineChain write(long account, LineChain before) {
+            LineChain chain = before;
+            while (hasLineOf(account)) {
+                chain = writeGroup(account, chain);
+            }
+            return chain;
+        }
+
+        private LineChain writeGroup(long account, LineChain before) {
+            LineChain chain = before;
+            LineGroup.Numbers signed = LineGroup.Numbers.NONE;
+            int start = next;
+            for (encoded.clear(); hasLineOf(account) && encoded.size() < LineGroup.FULL_BYTES; next++) {
+                int leaf = (int) lines[next];
+                StatementLine line = StatementLine.of(account, leaves.get(leaf), firstPosition + leaf, timeMillis);
+                chain = chain.extend(line, encoded);
+                signed = signed.and(LineGroup.Numbers.of(line));
+            }
+            sheets.accept(new LineGroup(account, next - start, signed, new LinePage(before, encoded.toBytes())));
+            return chain;
+        }
+
+        private boolean hasLineOf(long account) {
+            return next < lines.length && accountOf(next) == account;
+        }
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.state;
 
+import java.util.function.LongFunction;
+
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -129,14 +131,23 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return count - 1;
     }
 
-    /** Closes the open block. */
+    /** A last change to each record that a block has set. One is made for each slice, whose records it gets in order. */
+    interface Finisher<T> {
+        T finish(long number, T record);
+    }
+
     StateSummary.Extent seal() {
+        return seal(_ -> (_, record) -> record);
+    }
+
+    /** Closes the open block. */
+    StateSummary.Extent seal(LongFunction<Finisher<T>> finisherFrom) {
         long[] numbers = touched.values().stream()
                 .filter(one -> one.isSet)
                 .mapToLong(one -> one.number)
                 .sorted()
                 .toArray();
-        List<Slice> slices = inSlices(numbers, this::encode);
+        List<Slice> slices = inSlices(numbers, slice -> encode(slice, finisherFrom));
         touched = HashMap.newHashMap(touched.size());
         lastTouched = null;
         uncertifiedNewestFirst.addFirst(
@@ -158,10 +169,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     private record Slice(Run records, Nodes leaves) {}
 
-    private Slice encode(long[] numbers) {
+    private Slice encode(long[] numbers, LongFunction<Finisher<T>> finisherFrom) {
         var changes = new Run.Builder(table, numbers.length, USUAL_RECORD_BYTES);
+        Finisher<T> finisher = finisherFrom.apply(numbers.length == 0 ? 0 : numbers[0]);
         for (long number : numbers) {
-            changes.add(number, Objects.requireNonNull(touched.get(number)).record::encode);
+            changes.add(number, finisher.finish(number, Objects.requireNonNull(touched.get(number)).record)::encode);
         }
         Run records = changes.build();
         return new Slice(records, Nodes.hashing(records));

@@ -203,25 +203,13 @@ public final class State implements Records {
         }
     }
 
-    /** The chains over the accounts' lines, in the open block. */
-    public BlockLines.Chains chains() {
-        return new BlockLines.Chains() {
-            @Override
-            public LineChain get(long account) {
-                return accounts.get(account).orElseThrow().lines();
-            }
-
-            @Override
-            public void set(long account, LineChain chain) {
-                accounts.change(account, found -> found.withLines(chain));
-            }
-        };
-    }
-
-    /** Closes the open block, and gives its state root. */
-    public Hash seal() {
+    /** Closes the open block, writing its lines into the accounts' chains, and gives its state root. */
+    public Hash seal(BlockLines lines) {
         var summary = new StateSummary(
-                accounts.seal(),
+                accounts.seal(first -> {
+                    BlockLines.Slice slice = lines.sliceFrom(first);
+                    return (number, account) -> account.withLines(slice.write(number, account.lines()));
+                }),
                 spaces.seal(),
                 posts.seal(),
                 governanceArray.seal(),
