@@ -77,8 +77,8 @@ test("no request from another origin needs a preflight, and a second visit fetch
   });
   await alice.pay("1-95", 10);
   await expect(alice.balance).toHaveText("990 credits");
-  await expect.poll(() => alice.page.evaluate(() => JSON.stringify(localStorage))).toMatch(/covered":"\d+ 990,/);
-  const searches = () => relay.requests.filter((request) => request.includes("statement")).length;
+  await expect.poll(() => alice.page.evaluate(() => JSON.stringify(localStorage))).toMatch(/rows":"990 /);
+  const searches = () => relay.asked.filter((kind) => kind === "lines").length;
   const searchesBefore = searches();
   await alice.page.reload();
   await expect(alice.balance).toHaveText("990 credits");

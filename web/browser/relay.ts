@@ -2,7 +2,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
-import { Frame, type Reply, TaggedRequest } from "../src/frames.ts";
+import { Frame, type Reply, type Request, TaggedRequest } from "../src/frames.ts";
 import { Account } from "../src/state.ts";
 import { concat, decode, Reader, toHex } from "../src/wire.ts";
 
@@ -17,6 +17,7 @@ export class Relay {
   conduct: Conduct = {};
   readonly forged: Reply["kind"][] = [];
   readonly requests: string[] = [];
+  readonly asked: Request["kind"][] = [];
   readonly #server = createServer((request, response) => {
     this.requests.push(`${request.method} ${request.url}`);
     this.#pass(request, response).catch(() => response.destroy());
@@ -39,6 +40,7 @@ export class Relay {
     const headers = { "content-type": request.headers["content-type"] ?? "" };
     const answering = fetch(this.node + request.url, { method: request.method, headers, body });
     const asked = body && TaggedRequest.read(new Reader(body)).request;
+    if (asked) this.asked.push(asked.kind);
     const getsThrough = !asked || !("action" in asked) || (this.conduct.onAction?.(toHex(asked.action)) ?? true);
     const answer = await answering;
     const bytes = new Uint8Array(await answer.arrayBuffer());

@@ -6,6 +6,7 @@ import {
   decode,
   type Entry,
   equal,
+  fateOf,
   fromHex,
   type Member,
   Operation,
@@ -37,7 +38,7 @@ export class Outbox {
     private readonly connection: Connection,
     private readonly member: Member,
     private readonly shelf: Shelf,
-    private readonly onReceipt: (entry: Entry) => void,
+    private readonly onReceipt: () => void,
   ) {
     for (const action of this.#stored()) this.#deliver(action);
   }
@@ -82,17 +83,27 @@ export class Outbox {
     };
     this.errands.value = [...this.errands.value, { id, action, fate: { kind: "waiting" } }];
     try {
-      const entry = {
-        action,
-        receipt: await this.connection.client.submit(action, { patienceMillis: Infinity, onSetback }),
-      };
+      const entry = await this.#receipted(action, onSetback);
       show({ kind: "receipted", entry });
       this.connection.keepPosition();
-      this.onReceipt(entry);
+      this.onReceipt();
       this.shelf.remove(id);
     } catch (error) {
       if (!(error instanceof ActionClosed)) throw error;
       show({ kind: error.how });
+    }
+  }
+
+  /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */
+  async #receipted(action: Action, onSetback: (setback: Setback) => void): Promise<Entry> {
+    const { client, once } = this.connection;
+    try {
+      return { action, receipt: await client.submit(action, { patienceMillis: Infinity, onSetback }) };
+    } catch (error) {
+      const isUsed = error instanceof ActionClosed && error.how === "already-used";
+      const fate = isUsed ? await fateOf(client, action, once).catch(() => undefined) : undefined;
+      if (fate?.kind === "applied") return fate.entry;
+      throw error;
     }
   }
 }

@@ -1,43 +1,50 @@
 import { signal } from "@preact/signals";
 import {
   type Account,
-  AnyEntry,
+  beginningOf,
+  changeOf,
   decode,
+  type Footing,
   fromHex,
-  movementsOf,
+  LinePage,
+  pageOf,
   queries,
   type Reading,
-  statement,
+  rowsBefore,
+  type StatementRow,
   toHex,
+  walkPage,
 } from "../src/index.ts";
 import type { Connection } from "./connection.ts";
 import type { Shelf } from "./shelf.ts";
 
-const MAX_STORED_ENTRIES = 500;
-const PAGES_PER_LOOK_BACK = 4;
+const MAX_STORED_ROWS = 500;
+const ROWS_AT_ONCE = 100;
 
-export const positionOf = (entry: AnyEntry) => entry.receipt.inclusion.position;
-
-/** An account's balance and its payments, newest first. Nothing gets in here without its proof. */
+/** An account's balance and its newest lines, without a gap. Nothing gets in here without its proof. */
 export class Passbook {
   readonly reading = signal<Reading<Account | undefined> | undefined>(undefined);
-  readonly payments = signal<readonly AnyEntry[]>([]);
-  /** Payments up to this position may be missing. */
-  readonly unsearchedThrough = signal(0n);
-
-  /** The position up to which the account has been looked at, in this visit or an earlier one, and its activity then. */
-  #covered: string[];
+  /** The newest first. */
+  readonly rows = signal<readonly StatementRow[]>([]);
+  /** Why the newest lines are missing, while they are. */
+  readonly trouble = signal<unknown>(undefined);
+  #isCatchingUp = false;
 
   constructor(
     private readonly connection: Connection,
     private readonly account: bigint,
     private readonly shelf: Shelf,
-    private readonly marks: Shelf,
   ) {
-    this.unsearchedThrough.value = BigInt(marks.get("unsearched") ?? 0);
-    this.unsearchedThrough.subscribe((position) => marks.set("unsearched", String(position)));
-    this.#covered = marks.get("covered")?.split(" ") ?? [];
-    this.payments.value = newestFirst(shelf.values().map((hex) => decode(AnyEntry, fromHex(hex))));
+    const [closing, page] = shelf.get("rows")?.split(" ") ?? [];
+    let balance = BigInt(closing ?? 0);
+    this.rows.value = (page ? walkPage(decode(LinePage, fromHex(page))).lines : []).map((linked) => {
+      balance -= changeOf(linked.line);
+      return { ...linked, balance: balance + changeOf(linked.line) };
+    });
+  }
+
+  get hasEarlier(): boolean {
+    return (this.rows.value.at(-1)?.before.position ?? 0n) > 0n;
   }
 
   async refresh(): Promise<void> {
@@ -45,46 +52,46 @@ export class Passbook {
     const before = this.reading.value;
     if (before && now.position < before.position) return;
     this.reading.value = now;
-    // Searching costs the node much more than a read does, so it waits until the account has changed.
-    const [position = "0", activity] = this.#covered;
-    const covered = [String(now.position), activityOf(now.value)];
-    this.#covered = covered;
-    if (activity !== covered[1]) {
-      await this.#search(BigInt(position), now.position);
-      this.marks.set("covered", covered.join(" "));
+    if (this.#isCatchingUp) return;
+    this.#isCatchingUp = true;
+    try {
+      for (let record = this.#ahead(); record; record = this.#ahead()) await this.#catchUp(record);
+      this.trouble.value = undefined;
+    } catch (error) {
+      this.trouble.value = error;
     }
+    this.#isCatchingUp = false;
   }
 
-  async searchEarlier(): Promise<void> {
-    const through = this.unsearchedThrough.value;
-    let rest = through;
-    for (let pages = 0; pages < PAGES_PER_LOOK_BACK && rest > 0n; pages++) rest = await this.#page(0n, rest);
-    if (this.unsearchedThrough.value === through) this.unsearchedThrough.value = rest;
+  async lookEarlier(): Promise<void> {
+    const last = this.rows.value.at(-1);
+    const earlier = last ? await this.#rowsBefore(beginningOf(last)) : [];
+    if (this.rows.value.at(-1) === last) this.rows.value = [...this.rows.value, ...earlier];
   }
 
-  add(entry: AnyEntry): void {
-    const isPayment = movementsOf(entry).some(({ payer, recipient }) => [payer, recipient].includes(this.account));
-    if (!isPayment || this.payments.value.some((each) => positionOf(each) === positionOf(entry))) return;
-    this.payments.value = newestFirst([entry, ...this.payments.value]);
-    this.shelf.set(String(positionOf(entry)), toHex(AnyEntry.encode(entry)));
-    for (const old of this.payments.value.slice(MAX_STORED_ENTRIES)) this.shelf.remove(String(positionOf(old)));
+  /** The account's record, if it has lines that are not here yet. */
+  #ahead(): Account | undefined {
+    const record = this.reading.value?.value;
+    return record && record.lines.position > (this.rows.value[0]?.line.position ?? 0n) ? record : undefined;
   }
 
-  async #search(after: bigint, through: bigint): Promise<void> {
-    const rest = await this.#page(after, through).catch(() => through);
-    if (rest > after && rest > this.unsearchedThrough.value) this.unsearchedThrough.value = rest;
+  /** If too many have come to reach those that it has, it lets those go. */
+  async #catchUp(record: Account): Promise<void> {
+    const newest = this.rows.value[0];
+    const fresh = await this.#rowsBefore(record, newest);
+    const joins = fresh.at(-1)?.before.position === newest?.line.position;
+    this.rows.value = joins ? [...fresh, ...this.rows.value] : fresh;
+    const page = LinePage.encode(pageOf(this.rows.value.slice(0, MAX_STORED_ROWS)));
+    this.shelf.set("rows", `${record.balance} ${toHex(page)}`);
   }
 
-  async #page(after: bigint, through: bigint): Promise<bigint> {
-    const page = await statement(this.connection.client, this.account, after, through, this.connection.once);
-    for (const entry of page.entries) this.add(entry);
-    return page.rest;
+  async #rowsBefore(footing: Footing, known?: StatementRow): Promise<StatementRow[]> {
+    const wanted = { from: known ? known.line.time + 1n : 0n, count: BigInt(ROWS_AT_ONCE), ...this.connection.once };
+    const rows: StatementRow[] = [];
+    for await (const page of rowsBefore(this.connection.client, this.account, footing, wanted)) {
+      rows.push(...page.filter(({ line }) => line.position > (known?.line.position ?? 0n)));
+      if (rows.length >= ROWS_AT_ONCE || rows.at(-1)?.before.position === known?.line.position) break;
+    }
+    return rows;
   }
 }
-
-const newestFirst = (entries: AnyEntry[]) =>
-  entries.sort((left, right) => Number(positionOf(right) - positionOf(left)));
-
-/** Any payment in or out changes the balance or uses a number. */
-const activityOf = (account: Account | undefined) =>
-  [account?.balance, account?.used.ranges.map(({ from, until }) => [from, until])].join();

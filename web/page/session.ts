@@ -29,9 +29,8 @@ export class Session {
     this.member = new Member(connection.client, account, key);
     this.contacts = contactsOf(connection, shelf);
     this.wards = new Wards(shelf.within("wards"));
-    this.passbook = new Passbook(connection, account, shelf.within("payments"), shelf.within("searched"));
-    this.outbox = new Outbox(connection, this.member, shelf.within("outbox"), (entry) => {
-      this.passbook.add(entry);
+    this.passbook = new Passbook(connection, account, shelf.within("statement"));
+    this.outbox = new Outbox(connection, this.member, shelf.within("outbox"), () => {
       this.passbook.refresh().catch(() => {});
     });
     this.#watchBalance();

@@ -231,6 +231,7 @@ const SETBACKS: Partial<Record<Reason, string>> = {
   behind: "has fallen behind",
   "already-used": "has no receipt for it",
   "not-found": "no longer keeps that",
+  archived: "has left that to the archives, and none of them gave it. Ask your co-op for one that has it",
   "outcome-unknown": "has no word of it yet",
 };
 

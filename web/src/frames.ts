@@ -1,6 +1,7 @@
 /** What a client and a node say to each other (PROTOCOL.md, section 7). */
 import { Anchor, EpochChange, Genesis } from "./blocks.ts";
 import { Hash } from "./crypto.ts";
+import { LineChain, LinePage } from "./lines.ts";
 import { Question, StateProof } from "./queries.ts";
 import { OverQuota } from "./quotas.ts";
 import { Inclusion } from "./receipts.ts";
@@ -11,6 +12,10 @@ export const Request = union({
   receipt: [2, { id: Hash }],
   read: [3, { question: Question, minPosition: varint }],
   repeat: [7, { action: bytes }],
+  lines: [20, { account: varint, end: LineChain, from: varint, count: varint }],
+  accountSince: [21, { account: varint, time: varint }],
+  entryAt: [22, { position: varint }],
+  entryOf: [23, { signer: varint, number: varint }],
 });
 export type Request = Decoded<typeof Request>;
 
@@ -41,6 +46,8 @@ export const Reply = union({
   receipt: [1, { inclusion: Inclusion }],
   closed: [2, { proof: StateProof }],
   value: [3, { proof: StateProof }],
+  lines: [20, { page: LinePage }],
+  entry: [21, { transaction: bytes, inclusion: Inclusion }],
 });
 export type Reply = Decoded<typeof Reply>;
 

@@ -29,8 +29,10 @@ export { type Genesis, type Roster, type Seat, signerIndices, supermajority } fr
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
+export { statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
-export { feed, type StatementPage, statement } from "./history.ts";
+export { type Following, feed } from "./feed.ts";
+export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {
   acceptInvitation,
   attestName,
@@ -51,6 +53,18 @@ export { type Query, queries, type Reading } from "./queries.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
+export {
+  beginningOf,
+  entryAt,
+  type Fate,
+  type Footing,
+  fateOf,
+  type Period,
+  rowsBefore,
+  type Statement,
+  type StatementRow,
+  statement,
+} from "./statement.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
 export { decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

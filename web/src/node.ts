@@ -17,6 +17,8 @@ export interface Claim {
   readonly anchor: Anchor;
 }
 
+type LooseClaim = Pick<Claim, "reply"> & Partial<Claim>;
+
 /** One node's HTTP API. Nothing here tries twice, or believes anything. */
 export class NodeLink {
   constructor(
@@ -25,7 +27,15 @@ export class NodeLink {
   ) {}
 
   /** One claim for each request, in their order. Rosters that come along go to the verifier. */
-  async ask(requests: readonly Request[], { signal, onTaken }: Try): Promise<Claim[]> {
+  async ask(requests: readonly Request[], attempt: Try): Promise<Claim[]> {
+    return (await this.replies(requests, attempt)).map(({ reply, anchor }) => {
+      prove(anchor, "reply", "a reply names no block");
+      return { reply, anchor };
+    });
+  }
+
+  /** The same, for replies that need no block. */
+  async replies(requests: readonly Request[], { signal, onTaken }: Try): Promise<LooseClaim[]> {
     // With no Content-Type, a browser sends it to any origin without first asking leave.
     const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}&acks=1`, {
       method: "POST",
@@ -35,10 +45,10 @@ export class NodeLink {
       signal,
     });
     // A node begins its response before it has looked at an action, so for that only its first frame counts.
-    const isRead = requests.every(({ kind }) => kind === "read");
+    const isRead = requests.every(({ kind }) => kind !== "submit" && kind !== "repeat");
     if (isRead) onTaken();
     const body = await wholeBody(response, (first) => first === TAKEN && onTaken());
-    const claims = new Map<bigint, Claim>();
+    const claims = new Map<bigint, LooseClaim>();
     let anchor: Anchor | undefined;
     for (const reader = new Reader(body); reader.remaining > 0; ) {
       const frame = Frame.read(reader);
@@ -47,7 +57,7 @@ export class NodeLink {
       else if (frame.kind === "at") anchor = frame.anchor;
       else if (frame.kind === "taken") continue;
       else if (frame.reply.kind === "problem") throw Setback.ofProblem(this.address, frame.reply);
-      else if (anchor) claims.set(frame.tag, { reply: frame.reply, anchor });
+      else claims.set(frame.tag, { reply: frame.reply, anchor });
     }
     return requests.map((_, tag) => {
       const claim = claims.get(BigInt(tag));

@@ -1,5 +1,15 @@
 export type Check =
-  "network" | "roster" | "signers" | "signature" | "action" | "path" | "position" | "state" | "body" | "reply";
+  | "network"
+  | "roster"
+  | "signers"
+  | "signature"
+  | "action"
+  | "path"
+  | "position"
+  | "state"
+  | "body"
+  | "lines"
+  | "reply";
 
 /** Something that a node or a file claims does not hold. */
 export class Unproved extends Error {

@@ -38,6 +38,8 @@ export class Verifier {
   readonly #keys = new BlockKeys();
   /** By header and certificate together, so that a spoiled certificate cannot ride on a good one. */
   readonly #checked = new Set<string>();
+  /** A feed's entries share one object, by the thousand. */
+  #lastChecked: CertifiedHeader | undefined;
 
   constructor(readonly network: Uint8Array) {}
 
@@ -100,8 +102,12 @@ export class Verifier {
     const { seats } = this.roster(header.epoch);
     const end = this.#change(Number(header.epoch))?.last.header;
     prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
+    if (certified === this.#lastChecked) return;
     const name = toHex(CertifiedHeader.encode(certified));
-    if (this.#checked.has(name)) return;
+    if (this.#checked.has(name)) {
+      this.#lastChecked = certified;
+      return;
+    }
 
     prove(certificate.signers.length <= Math.ceil(seats.length / 8), "signers", "it names a signer who has no seat");
     const keys = signerIndices(certificate).map((index) => {

@@ -6,28 +6,34 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, afterEach, mock, test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import type { Anchor } from "../src/blocks.ts";
+import { type Anchor, CertifiedHeader } from "../src/blocks.ts";
 import { included } from "../src/crypto.ts";
+import { ShortPath } from "../src/feed.ts";
 import { Frame, type Reply } from "../src/frames.ts";
 import {
   Action,
   ActionClosed,
   actionId,
+  beginningOf,
   Client,
+  entryAt,
+  type Following,
   feed,
   type Learnt,
   Member,
   NoAnswer,
   queries,
-  Receipt,
+  rowsBefore,
   SigningKey,
+  type StatementRow,
   signAction,
-  statement,
   toHex,
   Verifier,
+  walkPage,
 } from "../src/index.ts";
 import { concat } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, SEED, TIME, tree, upTo, utf8 } from "./federation.ts";
+import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
 
 let clock = Number(TIME);
 mock.method(Date, "now", () => clock);
@@ -179,26 +185,48 @@ test("when block time has jumped ahead, actions are still new, and valid", async
   assert.equal(await expiryAt(2n ** 63n - 2n), 2n ** 63n - 1n);
 });
 
-const entry = { action: toHex(Action.encode(open)), proof: toHex(Receipt.encode(coops.receipt(open, done))) };
+const paid = coops.receipt(open, done);
+const event = (data: unknown) => `data: ${JSON.stringify(data)}\n\n`;
+const feedOfOne =
+  event({ proof: toHex(CertifiedHeader.encode(paid.block)) }) +
+  event({
+    position: 9_999,
+    action: toHex(Action.encode(open)),
+    path: toHex(ShortPath.encode({ outcome: done, own: paid.inclusion.path, shared: 0n })),
+  });
 
-test("a statement cannot repeat a payment, or borrow one", async () => {
-  const page = (...entries: unknown[]) => JSON.stringify({ entries, rest: 0 });
-  const { client, reasons, trying } = await clientOf(page(entry, entry), page(entry));
-  assert.equal((await statement(client, 1n, 0n, 10_000n, trying)).entries.length, 1);
-  assert.deepEqual(reasons, ["forged"]);
-  await assert.rejects(statement(client, 2n, 0n, 10_000n, trying), NoAnswer);
+test("a statement takes no page in which a line is left out, changed or moved", async () => {
+  const lies = Object.values(FALSE_PAGES);
+  const pages = [...lies, pageOfLines(LINES)].map((page) =>
+    Frame.encode({ kind: "reply", tag: 0n, reply: { kind: "lines", page } }),
+  );
+  const { client, reasons, trying } = await clientOf(...pages);
+  const footing = { lines: walkPage(pageOfLines(LINES)).end, balance: 100n };
+  const rows = (await rowsBefore(client, 0n, footing, trying).next()).value as StatementRow[];
+  assert.deepEqual(rows.map(({ line }) => line).reverse(), LINES);
+  assert.equal(beginningOf(rows.at(-1) as StatementRow).balance, 65n);
+  assert.deepEqual(new Set(reasons), new Set(["forged"]));
 });
 
-test("a feed cannot skip an action", async () => {
-  const { client } = await clientOf(`data: ${JSON.stringify(entry)}\n\n`);
-  const firstAfter = async (position: bigint) => {
+test("an entry must be the one that was asked for", async () => {
+  const reply = { kind: "entry", transaction: Action.encode(open), inclusion: paid.inclusion } as const;
+  const { client, trying } = await clientOf(replying(reply, paid.block));
+  assert.equal((await entryAt(client, 9_999n, trying)).receipt.inclusion.position, 9_999n);
+  await assert.rejects(entryAt(client, 9_998n, trying), NoAnswer);
+});
+
+test("a feed cannot skip an action, and a filtered one cannot bring another's", async () => {
+  const { client } = await clientOf(feedOfOne);
+  const firstAfter = async (position: bigint, filter: Following = {}) => {
     const stop = new AbortController();
-    for await (const { receipt } of feed(client, position, { signal: stop.signal, onSetback: () => stop.abort() })) {
-      return receipt.inclusion.position;
-    }
+    const following = { ...filter, signal: stop.signal, onSetback: () => stop.abort() };
+    for await (const { receipt } of feed(client, position, following)) return receipt.inclusion.position;
   };
   assert.equal(await firstAfter(9_998n), 9_999n);
   assert.equal(await firstAfter(9_997n), undefined);
+  assert.equal(await firstAfter(5n, { accounts: [1n] }), 9_999n);
+  assert.equal(await firstAfter(9_999n, { accounts: [1n] }), undefined);
+  assert.equal(await firstAfter(5n, { accounts: [2n], spaces: [1n] }), undefined);
 });
 
 test("no changed byte of a receipt file goes unnoticed", async () => {

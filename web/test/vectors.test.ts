@@ -14,6 +14,7 @@ import {
   Unproved,
   Verifier,
 } from "../src/index.ts";
+import { changeOf, LineChain, LinePage, openPage } from "../src/lines.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import type { Coop } from "../src/quotas.ts";
 import {
@@ -65,6 +66,13 @@ each("receiptFiles", async ({ given }) => {
   const { inclusion } = (await Verifier.of(vectors.network).checkReceiptFile(fromHex(given))).receipt;
   return `position ${inclusion.position}: ${inclusion.outcome.verdict}`;
 });
+
+each("pages", async ({ given }) =>
+  openPage(decode(LinePage, fromHex(given)), decode(LineChain, fromHex(vectors.chain)))
+    .map(({ line }) => `${line.position}: ${changeOf(line)}`)
+    .reverse()
+    .join(", "),
+);
 
 type Found = boolean | Coop | RunRecord | Account | Space | WholePost | Governance | undefined;
 

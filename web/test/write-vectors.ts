@@ -2,12 +2,14 @@
 import { writeFileSync } from "node:fs";
 import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
 import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
+import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
 import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
+import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
 
 const REJECTED = "rejected";
 const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
@@ -268,6 +270,7 @@ function answers() {
 }
 
 const code = keyCode(await provePossession(KEY));
+const walked = walkPage(pageOfLines(LINES));
 const vectors = {
   network: toHex(coops.network),
   genesis: toHex(Genesis.encode(coops.genesis)),
@@ -303,5 +306,12 @@ const vectors = {
   actions: await actions(),
   receiptFiles: await receiptFiles(),
   answers: answers(),
+  chain: toHex(LineChain.encode(walked.end)),
+  pages: [
+    vector("all of the lines", LinePage.encode(pageOfLines(LINES)), "3: 50, 8: 0, 9: 10, 300: 0, 301: -25"),
+    vector("the last two", LinePage.encode(pageOf(walked.lines.slice(0, 2))), "300: 0, 301: -25"),
+    vector("none", LinePage.encode({ before: walked.end, lines: new Uint8Array() })),
+    ...Object.entries(FALSE_PAGES).map(([name, page]) => vector(name, LinePage.encode(page))),
+  ],
 };
 writeFileSync(new URL("../../docs/vectors.json", import.meta.url), `${JSON.stringify(vectors, undefined, 1)}\n`);

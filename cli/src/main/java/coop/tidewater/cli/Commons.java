@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             MemberCommands.Show.class,
             MemberCommands.Pay.class,
             StatementCommand.class,
+            OutcomeCommand.class,
             ReceiptCommand.class,
             MemberCommands.Verify.class,
             MemberCommands.Send.class,

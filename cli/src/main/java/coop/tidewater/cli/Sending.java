@@ -7,9 +7,11 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.ActionClosedException;
+import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,18 +54,26 @@ final class Sending {
 
     /** Gives whatever outcome the action has. */
     Outcome send(Session session, Action action, @Nullable Path namedFile) throws IOException {
-        Home home = online.home();
-        try (var pending = PendingFile.keep(home.wallet(), action)) {
+        try (var pending = PendingFile.keep(online.home().wallet(), action)) {
             Receipt receipt = await(session, action, pending);
-            home.say(Words.of(action, receipt));
-            Path file = Objects.requireNonNullElse(
-                    namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
-            WholeFile.write(file, session.client().fileOf(action, receipt).bytes());
+            keep(session, action, receipt, namedFile);
             pending.settle();
-            home.say("The receipt is verified, and saved in " + file);
-
             return receipt.outcome();
         }
+    }
+
+    void keep(Session session, Transaction transaction, Receipt receipt) throws IOException {
+        keep(session, transaction, receipt, receiptFile);
+    }
+
+    private void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile)
+            throws IOException {
+        Home home = online.home();
+        home.say(Words.of(transaction, receipt));
+        Path file = Objects.requireNonNullElse(
+                namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
+        WholeFile.write(file, session.client().fileOf(transaction, receipt).bytes());
+        home.say("The receipt is verified, and saved in " + file);
     }
 
     private static Receipt await(Session session, Action action, PendingFile pending) throws IOException {
@@ -77,11 +87,34 @@ final class Sending {
                     pending.settle();
                     advice = "That is proved, so it is safe to repeat the command.";
                 } else {
-                    advice = "No node has its receipt. If 'commons statement' shows that it was not done, delete "
-                            + pending.path() + " and repeat the command.";
+                    return recall(session, action, pending);
                 }
             }
             throw new CommandException(Words.harmless(Words.explain(e)) + "\n" + advice, e);
         }
+    }
+
+    /** Its number is used, and no node has its receipt at hand. */
+    private static Receipt recall(Session session, Action action, PendingFile pending) throws IOException {
+        Fate fate;
+        try {
+            fate = Fate.of(session.client(), action);
+        } catch (CompletionException e) {
+            throw new CommandException(
+                    "its number is already used, and nothing shows whether by this action: "
+                            + Words.harmless(Words.explain(e))
+                            + "\nDo not sign it anew. Ask again with:\n  commons outcome " + pending.path(),
+                    e);
+        }
+        if (fate instanceof Fate.Applied(Receipt receipt)) {
+            return receipt;
+        }
+        if (fate instanceof Fate.Open) {
+            throw new CommandException(
+                    "its number is already used, but the nodes that answered since lag. Repeat the command.");
+        }
+        pending.settle();
+        throw new CommandException("its number is already used. " + Words.of(fate)
+                + "\nThat is proved, so it is safe to repeat the command.");
     }
 }

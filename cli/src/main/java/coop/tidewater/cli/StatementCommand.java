@@ -1,19 +1,25 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.cli.sheet.StatementFormat;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
-import coop.tidewater.cli.user.Words;
-import coop.tidewater.client.AccountName;
-import coop.tidewater.client.Reading;
+import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.client.Statement;
-import coop.tidewater.protocol.action.Transaction;
-import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.state.Account;
-import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.util.List;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,8 +28,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "statement",
         description = {
-            "Print as CSV what an account signed or was paid by, newest first.",
-            "Each line is verified, but a node could leave one out."
+            "Show an account's payments in a period, newest first, between its closing and opening balances.",
+            "It is proved that none is left out. Days and months are in UTC."
         })
 final class StatementCommand implements Task {
     @Mixin
@@ -32,61 +38,71 @@ final class StatementCommand implements Task {
     @Parameters(paramLabel = "ACCOUNT", description = MemberCommands.ACCOUNT_HELP)
     private String name;
 
-    @Option(names = "--after", paramLabel = "POSITION", description = "Only what came after this position.")
-    private long after;
+    @Option(names = "--month", paramLabel = "MONTH", description = "Only this month, such as 2027-05.")
+    private @Nullable YearMonth month;
 
-    /** Worked backward from the proved one: what the account held after the next line to be shown. */
-    private long balance;
+    @Option(
+            names = "--from",
+            paramLabel = "DAY",
+            description = "The first day, such as 2027-05-01, or a moment: 2027-05-01T09:30:00Z.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "DAY", description = "The last day, or the moment at which to end.")
+    private @Nullable String to;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "csv or ofx (default: as FILE ends, or else csv).")
+    private @Nullable StatementFormat format;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Save it, once it is whole, instead of showing it.")
+    private @Nullable Path file;
 
     @Override
-    public void perform() throws IOException, InterruptedException {
+    public void perform() throws IOException {
         long account = online.home().wallet().account(name);
-        try (Session session = online.open();
-                var statement = new Statement(session.client(), account)) {
-            Reading<Account> newest = session.read(new Query.OfAccount(account));
-            balance = newest.value()
-                    .orElseThrow(() -> new CommandException("there is no account " + AccountName.of(account)))
-                    .balance();
-            long first = Math.max(after, 0);
-            say(List.of("position", "time", "from", "to", "change", "what", "result", "balance"));
-            statement.read(
-                    first,
-                    newest.position(),
-                    entry -> entry.lines()
-                            .forEach(line -> sayLine(
-                                    account, line, entry.receipt().block().header())));
-            if (balance != 0) {
-                String left = Long.toString(balance);
-                say(List.of(Long.toString(first), "", "", "", left, "brought forward", "", left));
+        Statement.Period period = period();
+        try (Session session = online.open()) {
+            var statement = Statement.of(session.client(), account, period, session.read(new Query.OfAccount(account)));
+            Hash network = session.client().verifier().network();
+            if (file == null) {
+                var out = new BufferedWriter(online.home().out());
+                format().write(statement, network, out);
+                out.flush();
+            } else {
+                WholeFile.write(file, draft -> {
+                    try (Writer out = Files.newBufferedWriter(draft, UTF_8)) {
+                        format().write(statement, network, out);
+                    }
+                });
+                online.home().say("The statement is proved complete, and saved in " + file);
             }
         }
     }
 
-    /** No cell begins with someone else's text, so none can be a spreadsheet's formula. */
-    private void sayLine(long account, Statement.Line line, BlockHeader block) {
-        Transaction transaction = line.transaction();
-        long change = line.changeOf(account);
-        say(List.of(
-                Long.toString(line.position()),
-                Words.time(block.timeMillis()),
-                AccountName.of(transaction.actor().orElseThrow()),
-                transaction
-                        .credit()
-                        .map(credit -> AccountName.of(credit.recipient()))
-                        .orElse(""),
-                Long.toString(change),
-                Words.of(transaction),
-                Words.of(line.outcome()),
-                Long.toString(balance)));
-        balance -= change;
-        if (balance < 0) {
-            throw new CommandException("the lines do not add up to the proved balance, so the node has left one out");
-        }
+    private StatementFormat format() {
+        boolean isOfx = file != null && file.toString().toLowerCase(Locale.ROOT).endsWith(".ofx");
+        return format != null ? format : isOfx ? StatementFormat.OFX : StatementFormat.CSV;
     }
 
-    private void say(List<String> cells) {
-        var line = new StringWriter();
-        CsvWriter.builder().autoFlush(true).build(line).writeRecord(cells);
-        online.home().say(line.toString().strip());
+    private Statement.Period period() {
+        if (month == null) {
+            return new Statement.Period(
+                    from == null ? 0 : moment(from, 0), to == null ? Long.MAX_VALUE : moment(to, 1));
+        }
+        if (from != null || to != null) {
+            throw new CommandException("give either --month, or --from and --to");
+        }
+        return Statement.Period.of(month);
+    }
+
+    /** @param daysLater 0 for the start of a day, and 1 for its end */
+    private static long moment(String text, int daysLater) {
+        try {
+            return text.contains("T")
+                    ? Instant.parse(text).toEpochMilli()
+                    : Statement.Period.startOf(LocalDate.parse(text).plusDays(daysLater));
+        } catch (DateTimeParseException e) {
+            throw new CommandException(
+                    text + " is neither a day like 2027-05-01 nor a moment like 2027-05-01T09:30:00Z", e);
+        }
     }
 }

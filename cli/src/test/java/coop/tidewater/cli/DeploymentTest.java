@@ -113,7 +113,7 @@ class DeploymentTest {
         assertThat(network.fails("status")).contains("certification path");
         Files.copy(certificate, network.wallet().trustedFile());
         network.succeeds("pay bob 5 --as alice");
-        assertThat(network.succeeds("statement bob")).contains("pays 5 credits");
+        assertThat(network.succeeds("statement bob")).contains(",received,0-98,,5,");
         assertThat(network.fails("status --node https://127.0.0.1:" + port)).contains("alternative names");
         network.fails("status --node 127.0.0.1:" + port);
         assertThat(network.succeeds("doctor " + network.files.configFile())).contains("it expires soon");

@@ -1,18 +1,13 @@
 package coop.tidewater.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,15 +15,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Pay runs, enrolments and statements, by the commands that a treasurer types. */
 @Timeout(600)
@@ -85,8 +77,8 @@ class SheetsTest {
         network.succeeds("receipt @may.csv 3 @second.receipt");
         assertThat(network.succeeds("verify @second.receipt"))
                 .contains("Valid. Position 3: 0-98 pays 400 credits to 1-95, as row 2 of the run \"may.csv\": done.");
-        assertThat(network.succeeds("statement bob")).contains("as row 2 of", "done,2000", "as row 1 of", "done,1600");
-        assertThat(network.succeeds("statement alice")).contains(",1-95,-400,", ",1-95,-600,");
+        assertThat(network.succeeds("statement bob")).contains(",400,2000", ",600,1600");
+        assertThat(network.succeeds("statement alice")).contains(",paid,1-95,", ",-400,", ",-600,");
 
         write("may.csv", rows.replace("400", "399"));
         assertThat(network.fails("pay @may.csv --as alice")).contains("with other rows");
@@ -199,7 +191,7 @@ class SheetsTest {
     }
 
     @Test
-    void membersAreEnrolledOnceAndAStatementSpansPages() throws IOException {
+    void membersAreEnrolledOnce() throws IOException {
         List<String> keys = Stream.generate(
                         () -> NewKey.forEnrolment(SigningKey.generate()).code())
                 .limit(45)
@@ -217,16 +209,38 @@ class SheetsTest {
         String account = Files.readAllLines(run.resultsFile()).getLast().split(",", -1)[1];
         assertThat(network.succeeds("account " + account))
                 .contains(keys.getLast().substring(0, 64));
-        network.succeeds("pay steward 30 --as bob");
-        network.fails("pay bob 5000 --as steward");
-        network.succeeds("pay bob 4 --as steward");
+    }
 
-        List<String> statement = network.succeeds("statement steward").lines().toList();
-        assertThat(statement).hasSize(1 + keys.size() + 4);
-        assertThat(statement.get(1)).startsWith("48,").contains(",1-95,-4,");
-        assertThat(statement.get(2)).contains(",1-95,0,", "NOT done");
-        assertThat(statement.get(3)).contains(",30,");
-        assertThat(network.succeeds("statement steward --after 46").lines()).hasSize(4);
+    @Test
+    void aStatementIsSavedAsCsvOrOfxAndLeadsToItsReceipts() throws IOException {
+        network.succeeds("pay alice 30 --as bob --reference =SUM(A1),<b>&");
+        network.fails("pay bob 5000 --as alice");
+        network.succeeds("pay bob 4 --as alice --reference eggs");
+
+        assertThat(network.succeeds("statement alice")
+                        .replaceAll(",[-0-9T:]+Z", ",TIME")
+                        .lines())
+                .containsExactly(
+                        "position,time,what,counterparty,reference,change,balance",
+                        ",TIME,closing balance,,,,1026",
+                        "3,TIME,paid,1-95,eggs,-4,1026",
+                        "2,TIME,refused: insufficient funds,1-95,,0,1030",
+                        "1,TIME,received,1-95,\"'=SUM(A1),<b>&\",30,1030",
+                        ",TIME,opening balance,,,,1000");
+        assertThat(network.succeeds("statement alice --month 2020-02").lines().skip(1))
+                .containsExactly(
+                        ",2020-03-01T00:00:00Z,closing balance,,,,1000",
+                        ",2020-02-01T00:00:00Z,opening balance,,,,1000");
+        assertThat(network.fails("statement alice --from 2020-02-30")).contains("neither a day");
+
+        network.succeeds("statement alice --from 2020-01-01 --out @alice.ofx");
+        assertThat(Files.readString(network.folder.resolve("alice.ofx")))
+                .contains(
+                        "<TRNAMT>-4</TRNAMT><FITID>3</FITID>", "<MEMO>=SUM(A1),&lt;b&gt;&amp;</MEMO>", "<BALAMT>1026<")
+                .doesNotContain("<FITID>2<");
+
+        assertThat(network.succeeds("outcome 2 --receipt @bounced.receipt")).contains("NOT done");
+        assertThat(network.succeeds("verify @bounced.receipt")).contains("pays 5,000 credits");
     }
 
     @Test
@@ -239,54 +253,12 @@ class SheetsTest {
         network.succeeds("roster approve 0 --as operator2");
         network.succeeds("pay bob 30 --as dana");
 
-        assertThat(changesOf("dana")).containsExactly("-30", "500");
-        assertThat(changesOf("bob")).containsExactly("30", "1000");
+        assertThat(changesOf("dana")).containsExactly("", "-30", "500", "");
+        assertThat(changesOf("bob")).containsExactly("", "30", "");
     }
 
     private Stream<String> changesOf(String name) {
-        return network.succeeds("statement " + name).lines().skip(1).map(line -> line.split(",", -1)[4]);
-    }
-
-    @Test
-    void aStatementTakesNoPageThatANodeHasTamperedWith() throws IOException {
-        network.succeeds("pay bob 7 --as alice");
-        network.succeeds("pay carol 1 --as steward");
-        String honest = " --node " + network.config().api();
-        String statement = network.succeeds("statement bob" + honest);
-        JsonNode entry = newestEntryOf("1-95");
-        // In the action: a transfer, to account 1, of 7 credits.
-        String raised = entry.toString().replace("010107", "010170");
-
-        for (String entries :
-                List.of(entry + "," + entry, raised, newestEntryOf("2-92").toString())) {
-            byte[] page = ("{\"rest\": 0, \"entries\": [" + entries + "]}").getBytes(UTF_8);
-            var pagesServed = new AtomicInteger();
-            HttpServer liar = HttpServer.create(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/accounts", exchange -> {
-                        pagesServed.incrementAndGet();
-                        exchange.sendResponseHeaders(200, page.length);
-                        exchange.getResponseBody().write(page);
-                        exchange.close();
-                    });
-            liar.start();
-            try {
-                assertThat(network.succeeds("statement bob --node 127.0.0.1:"
-                                + liar.getAddress().getPort() + honest))
-                        .isEqualTo(statement);
-                assertThat(pagesServed).hasValue(1);
-            } finally {
-                liar.stop(0);
-            }
-        }
-    }
-
-    private JsonNode newestEntryOf(String account) throws IOException {
-        try (var page = URI.create(
-                        "http://" + network.config().api() + "/v1/accounts/" + account + "/statement?through=2")
-                .toURL()
-                .openStream()) {
-            return JsonMapper.shared().readTree(page).get("entries").get(0);
-        }
+        return network.succeeds("statement " + name).lines().skip(1).map(line -> line.split(",", -1)[5]);
     }
 
     private void write(String name, String text) throws IOException {

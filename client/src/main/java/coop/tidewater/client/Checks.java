@@ -14,6 +14,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What each kind of response must show before it is believed. Its anchor has been verified already. */
 public final class Checks {
@@ -37,6 +38,13 @@ public final class Checks {
         check(receipt.actionId().equals(actionId), "the receipt is another action's");
         check(receipt.inclusion().isIn(receipt.block().header()), "the receipt's path does not lead to its block");
         return receipt;
+    }
+
+    static Response.Entry entry(Predicate<Response.Entry> isWanted, Response response) {
+        Response.Entry entry = expect(Response.Entry.class, response);
+        receipt(entry.transaction().id(), new Response.Receipted(entry.receipt()));
+        check(isWanted.test(entry), "the entry is not the one that was asked for");
+        return entry;
     }
 
     public static <T> Reading<T> reading(Query<T> query, long minPosition, Response response) {

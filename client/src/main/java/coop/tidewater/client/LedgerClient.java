@@ -6,6 +6,8 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -28,6 +30,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A client of a whole network. It trusts only the genesis hash: it verifies every answer, turns to another node when
@@ -108,6 +112,24 @@ public final class LedgerClient implements AutoCloseable {
 
     public CompletableFuture<Receipt> receipt(Hash actionId) {
         return attempt(Kind.READ, (node, _, _) -> node.receipt(actionId).thenApply(this::seen));
+    }
+
+    /** What a position holds, such as that of a statement's line, with its receipt. */
+    public CompletableFuture<Response.Entry> entryAt(long position) {
+        return lookUp(
+                new Request.EntryAt(position),
+                response -> Checks.entry(entry -> entry.receipt().position() == position, response));
+    }
+
+    /** The action that used this number, with its receipt. {@link Fate} makes more of it. */
+    public CompletableFuture<Response.Entry> entryOf(long signer, long number) {
+        Predicate<Response.Entry> hasUsedIt = entry ->
+                entry.transaction() instanceof Action action && action.signer() == signer && action.number() == number;
+        return lookUp(new Request.EntryOf(signer, number), response -> Checks.entry(hasUsedIt, response));
+    }
+
+    <T> CompletableFuture<T> lookUp(Request.Lookup request, Function<Response, T> check) {
+        return attempt(Kind.READ, (node, _, _) -> node.ask(request, check));
     }
 
     /** Fails with an {@link OutdatedException} if no node proves an answer younger than {@link LedgerClock#MAX_AGE}. */

@@ -125,7 +125,7 @@ public final class NodeClient implements AutoCloseable {
         return ask(new Request.Status(), response -> Checks.expect(Response.Status.class, response));
     }
 
-    private <T> CompletableFuture<T> ask(Request request, Function<Response, T> check) {
+    <T> CompletableFuture<T> ask(Request request, Function<Response, T> check) {
         return start(new Call<>(request, check, () -> {}));
     }
 

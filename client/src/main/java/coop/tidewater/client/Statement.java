@@ -1,163 +1,165 @@
 package coop.tidewater.client;
 
-import static coop.tidewater.protocol.wire.MalformedException.require;
-
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.action.Transaction;
-import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.block.BlockBody;
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What an account signed or was paid by, newest first. Each entry is verified and comes once, but nothing proves that a
- * node left none out. Unlike the rest of the client, it blocks.
+ * An account's lines in a period, proved complete. It begins from a proof of the account at or after the period's end, and follows
+ * the chain in that record backward. So a node can refuse a page, and another is asked, but none can leave a line out, or change
+ * one or its place. Unlike the rest of the client, it blocks.
+ *
+ * {@snippet :
+ * Statement may = Statement.of(client, account, Statement.Period.of(YearMonth.of(2027, 5)));
+ * long opening = may.read(entry -> System.out.println(entry.line() + " leaves " + entry.balance()));
+ * }
+ *
+ * <p>If no node gives what it needs, it fails as the client's futures do. It never ends early.
  */
-public final class Statement implements AutoCloseable {
-    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
-    private static final int MAX_PAGE_BYTES = 8 << 20;
-    private static final JsonMapper JSON = new JsonMapper();
+public final class Statement {
+    /** In block time, up to but not including its end. */
+    public record Period(long fromMillis, long untilMillis) {
+        public static final Period ALL = new Period(0, Long.MAX_VALUE);
 
-    public record Entry(Transaction transaction, Receipt receipt) {
-        /** Newest first. A batch that was paid is shown as its payments, which its receipt proves. */
-        public List<Line> lines() {
-            List<Payment> payments = transaction instanceof Action action
-                    ? new BlockBody.Entry(action, receipt.outcome()).payments()
-                    : List.of();
-            if (payments.isEmpty()) {
-                return List.of(new Line(receipt.position(), transaction, receipt.outcome()));
+        public Period {
+            if (fromMillis < 0 || untilMillis < fromMillis) {
+                throw new IllegalArgumentException("a period cannot end before it begins, or begin before 1970");
             }
-            return IntStream.range(0, payments.size())
-                    .mapToObj(place -> new Line(receipt.position() + 1 + place, payments.get(place), Outcome.DONE))
-                    .toList()
-                    .reversed();
+        }
+
+        /** In UTC. */
+        public static Period of(YearMonth month) {
+            return new Period(
+                    startOf(month.atDay(1)), startOf(month.plusMonths(1).atDay(1)));
+        }
+
+        public static long startOf(LocalDate day) {
+            return day.atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
         }
     }
 
-    public record Line(long position, Transaction transaction, Outcome outcome) {
-        /** What it added to the account's balance. */
-        public long changeOf(long account) {
-            return transaction
-                    .credit()
-                    .filter(_ -> outcome.succeeded())
-                    .map(credit -> (credit.recipient() == account ? credit.amount() : 0)
-                            - (transaction.isBy(account) && !credit.isIssued() ? credit.amount() : 0))
-                    .orElse(0L);
-        }
-    }
+    /** @param balance after the line */
+    public record Entry(StatementLine line, long balance) {}
 
-    /** @param rest the highest position that has not been searched */
-    private record Page(List<Entry> entries, long rest) {}
+    private record Page(List<StatementLine> oldestFirst, LineChain before) {}
 
     private final LedgerClient client;
     private final long account;
-    private final Map<Endpoint, HttpClient> connections = new HashMap<>();
-    private int lastGoodNode;
+    private final Period period;
+    private final long closingBalance;
+    /** The oldest first. */
+    private List<StatementLine> unread = new ArrayList<>();
 
-    public Statement(LedgerClient client, long account) {
+    /** It is fetched while the one after it is read. Null once there is no need of it. */
+    private @Nullable CompletableFuture<Page> earlier;
+
+    /** After the next line to be read. */
+    private long balance;
+
+    private Statement(LedgerClient client, long account, Period period, Account end) {
         this.client = client;
         this.account = account;
-    }
-
-    /**
-     * Hands over the entries above position {@code after}.
-     *
-     * @param newest a position at which this client has read something, which brought every roster up to there
-     * @throws LedgerException if no node gives a page that holds; those handed over by then are good
-     */
-    public void read(long after, long newest, Consumer<Entry> reader) throws InterruptedException {
-        for (long through = newest; through > after; ) {
-            Page page = fromAnyNode(after, through);
-            page.entries().forEach(reader);
-            through = page.rest();
+        this.period = period;
+        this.earlier = fetch(end.lines());
+        this.balance = end.balance();
+        while (hasLineFrom(period.untilMillis)) {
+            take();
         }
+        this.closingBalance = balance;
     }
 
-    private Page fromAnyNode(long after, long through) throws InterruptedException {
-        var complaints = new ArrayList<String>();
-        while (complaints.size() < client.nodes().size()) {
-            Endpoint node = client.nodes().get(lastGoodNode).endpoint();
-            try {
-                return checked(fetch(node, after, through), after, through);
-            } catch (ExecutionException
-                    | TimeoutException
-                    | LedgerException
-                    | MalformedException
-                    | JacksonException
-                    | IllegalArgumentException e) {
-                complaints.add(node + ": " + e.getMessage());
-                lastGoodNode = (lastGoodNode + 1) % client.nodes().size();
-            }
+    /** @throws LedgerException if there is no such account */
+    public static Statement of(LedgerClient client, long account, Period period) {
+        return of(
+                client,
+                account,
+                period,
+                client.read(new Query.OfAccount(account)).join());
+    }
+
+    /** A period that is not over as of that reading of the account ends with it. */
+    public static Statement of(LedgerClient client, long account, Period period, Reading<Account> present) {
+        Account newest = present.value()
+                .orElseThrow(() ->
+                        new LedgerException(Problem.Code.NOT_FOUND, "there is no account " + AccountName.of(account)));
+        long presentMillis = present.block().timeMillis();
+        if (presentMillis < period.untilMillis) {
+            var soFar = new Period(period.fromMillis, Math.max(period.fromMillis, presentMillis + 1));
+            return new Statement(client, account, soFar, newest);
         }
-        throw new LedgerException(
-                Code.NOT_FOUND, "the statement through position " + through + ". " + String.join("; ", complaints));
+        Account since = client.lookUp(new Request.AccountSince(account, period.untilMillis), response -> {
+                    // Block time never falls, so no later block has a line of the period.
+                    Reading<Account> old = Checks.reading(new Query.OfAccount(account), 0, response);
+                    return old.value()
+                            .filter(_ -> old.block().timeMillis() >= period.untilMillis)
+                            .orElseThrow(() -> LedgerException.forged("the proof is of too early a block"));
+                })
+                .join();
+        return new Statement(client, account, period, since);
     }
 
-    private JsonNode fetch(Endpoint node, long after, long through)
-            throws InterruptedException, ExecutionException, TimeoutException {
-        String path = "/v1/accounts/" + AccountName.of(account) + "/statement?after=" + after + "&through=" + through;
-        HttpResponse<byte[]> response = connections
-                .computeIfAbsent(node, Statement::connect)
-                .sendAsync(
-                        HttpRequest.newBuilder(node.uri(path)).build(),
-                        HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_PAGE_BYTES))
-                .get(PAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        JsonNode page = JSON.readTree(response.body());
-        if (!page.has("rest")) {
-            throw new IllegalArgumentException(page.path("detail").asString("it gave no page"));
+    public long account() {
+        return account;
+    }
+
+    /** What it covers: the period that was asked for, or as much of it as has passed. */
+    public Period period() {
+        return period;
+    }
+
+    public long closingBalance() {
+        return closingBalance;
+    }
+
+    /** The next line, the newest first; empty when the period has no more. */
+    public Optional<Entry> next() {
+        return hasLineFrom(period.fromMillis) ? Optional.of(take()) : Optional.empty();
+    }
+
+    /** Hands over the lines that are left, the newest first, and gives the opening balance. */
+    public long read(Consumer<Entry> reader) {
+        while (hasLineFrom(period.fromMillis)) {
+            reader.accept(take());
         }
-        return page;
+        return balance;
     }
 
-    private static HttpClient connect(Endpoint node) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        node.tls().ifPresent(builder::sslContext);
-        return builder.build();
-    }
-
-    private Page checked(JsonNode page, long after, long through) {
-        long rest = page.path("rest").asLong();
-        require(after <= rest && rest < through, "the page does not move on");
-        var entries = new ArrayList<Entry>();
-        long highest = through;
-        for (JsonNode json : page.path("entries")) {
-            Transaction transaction =
-                    Transaction.of(HexFormat.of().parseHex(json.path("action").asString()));
-            Receipt receipt =
-                    Decoder.whole(HexFormat.of().parseHex(json.path("proof").asString()), Receipt::decode);
-            require(rest < receipt.position() && receipt.position() <= highest, "the positions do not fall");
-            require(transaction.concerns(account, receipt.outcome()), "an entry is another account's");
-            Checks.receipt(transaction.id(), new Response.Receipted(receipt));
-            require(client.verifier().verified(receipt.block()).isPresent(), "a block's certificate does not hold");
-            entries.add(new Entry(transaction, receipt));
-            highest = receipt.position() - 1;
+    private boolean hasLineFrom(long timeMillis) {
+        if (unread.isEmpty() && earlier != null) {
+            Page page = earlier.join();
+            unread = new ArrayList<>(page.oldestFirst);
+            earlier = page.oldestFirst.getFirst().timeMillis() < period.fromMillis ? null : fetch(page.before);
         }
-        return new Page(entries, rest);
+        return !unread.isEmpty() && unread.getLast().timeMillis() >= timeMillis;
     }
 
-    @Override
-    public void close() {
-        connections.values().forEach(HttpClient::shutdownNow);
+    private Entry take() {
+        var entry = new Entry(unread.removeLast(), balance);
+        balance -= entry.line.change();
+        return entry;
+    }
+
+    private @Nullable CompletableFuture<Page> fetch(LineChain end) {
+        if (end.isEmpty()) {
+            return null;
+        }
+        return client.lookUp(new Request.Lines(account, end, period.fromMillis, Integer.MAX_VALUE), response -> {
+            LinePage page = Checks.expect(Response.Lines.class, response).page();
+            return new Page(page.open(end), page.before());
+        });
     }
 }

@@ -31,6 +31,8 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
@@ -40,6 +42,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -197,6 +200,16 @@ class SharedVectorsTest {
             case Governance governance -> "supply " + governance.supply();
             default -> throw new AssertionError(value);
         };
+    }
+
+    @TestFactory
+    Stream<DynamicTest> pages() {
+        LineChain chain = Decoder.whole(bytes(VECTORS.get("chain")), LineChain::decode);
+        return each(
+                "pages",
+                vector -> Decoder.whole(bytes(vector.get("given")), LinePage::decode).open(chain).stream()
+                        .map(line -> line.position() + ": " + line.change())
+                        .collect(Collectors.joining(", ")));
     }
 
     private static Stream<DynamicTest> each(String kind, Function<JsonNode, String> check) {

@@ -393,6 +393,15 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
                 books().index().search(actionId, height -> vault.history().receipt(height, actionId, toll)));
     }
 
+    /** Whether a block's certificate holds, for the roster of its epoch. */
+    public boolean vouchesFor(Anchor block) {
+        long epoch = block.header().epoch();
+        Optional<Roster> roster = epoch == genesis.roster().epoch()
+                ? Optional.of(genesis.roster())
+                : epochChanges(epoch - 1, 1).stream().map(EpochChange::next).findFirst();
+        return roster.filter(seats -> block.holds(genesis, seats)).isPresent();
+    }
+
     /** The statements' lines that it keeps. Reading them may wait for the disk. */
     public LineSource lines() {
         return vault.lines();
@@ -448,8 +457,9 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
 
     /** The block with the action at that position; empty if it is not yet certified here, or is not kept. */
     public Optional<Block> blockAt(long position) {
-        return reading(
-                () -> vault.history().blockAt(position, certified().header().height()));
+        long highest =
+                vault.lines().heightAbove(position).orElse(certified().header().height());
+        return reading(() -> vault.history().blockAt(position, highest));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.user;
 
+import java.io.Writer;
 import java.nio.file.Path;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -31,6 +32,11 @@ public final class Home {
     public void show(String text) {
         command.commandLine().getErr().print(text);
         command.commandLine().getErr().flush();
+    }
+
+    /** For long output. */
+    public Writer out() {
+        return command.commandLine().getOut();
     }
 
     public void say(String line) {

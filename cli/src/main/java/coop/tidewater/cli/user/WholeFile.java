@@ -11,6 +11,10 @@ import java.nio.file.StandardOpenOption;
 
 /** Writes a file whole or not at all, durably, and readable only by its owner, as temporary files are. */
 public final class WholeFile {
+    public interface Contents {
+        void writeTo(Path draft) throws IOException;
+    }
+
     private WholeFile() {}
 
     public static void write(Path file, String text) throws IOException {
@@ -18,10 +22,19 @@ public final class WholeFile {
     }
 
     public static void write(Path file, byte[] bytes) throws IOException {
+        write(file, draft -> Files.write(draft, bytes));
+    }
+
+    public static void write(Path file, Contents contents) throws IOException {
         Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Path draft = Files.createTempFile(folder, null, null);
-        Files.write(draft, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            contents.writeTo(draft);
+            written.force(true);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
         try (var entries = FileChannel.open(folder)) {
             entries.force(true);
         }

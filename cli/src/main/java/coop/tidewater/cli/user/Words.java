@@ -1,6 +1,7 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Transaction;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
@@ -168,6 +170,19 @@ public final class Words {
         seat.encode(out);
         return "node " + seat.id() + " at " + harmless(seat.address()) + " (fingerprint "
                 + Hash.of(out).toString().substring(0, 32) + ")";
+    }
+
+    public static String of(Fate fate) {
+        return switch (fate) {
+            case Fate.Applied(Receipt receipt) ->
+                "It took position " + receipt.position() + ": " + of(receipt.outcome()) + ".";
+            case Fate.Displaced(Action rival, Receipt receipt) ->
+                "It was never applied, and never will be: another action used its number. " + of(rival, receipt);
+            case Fate.Lapsed() -> "It was never applied, and never will be.";
+            case Fate.Open(BlockHeader asOf) ->
+                "It had not been applied by position " + asOf.position() + ", " + time(asOf.timeMillis())
+                        + ", but still may be.";
+        };
     }
 
     public static String of(Outcome outcome) {

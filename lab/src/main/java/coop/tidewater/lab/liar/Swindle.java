@@ -2,6 +2,7 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -19,8 +20,17 @@ final class Swindle {
             case Fault.Forge _
             when truth instanceof Response.Proved proved && random.nextBoolean() ->
                 Optional.of(altered(proved, random));
+            case Fault.Forge _
+            when truth instanceof Response.Lines(LinePage page) && page.lines().length > 0 && random.nextBoolean() ->
+                Optional.of(altered(page, random));
             default -> Optional.of(truth);
         };
+    }
+
+    private static Response altered(LinePage truth, RandomGenerator random) {
+        byte[] lines = truth.lines().clone();
+        lines[random.nextInt(lines.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        return new Response.Lines(new LinePage(truth.before(), lines));
     }
 
     /** With any one bit changed, but well formed and under the true block, so that only the proof can give it away. */

@@ -1,16 +1,15 @@
 package coop.tidewater.ledger.lines;
 
-import java.util.ArrayList;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 

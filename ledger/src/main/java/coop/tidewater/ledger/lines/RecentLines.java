@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
@@ -127,6 +128,14 @@ public final class RecentLines implements LineSource {
                         .map(Map.Entry::getValue)
                         .filter(volume -> volume.after < position)
                         .flatMap(volume -> read(volume.height * KEYS_PER_VOLUME)));
+    }
+
+    /** The height of a block at or above this position, such that no snapshot lies between; or else none. */
+    public OptionalLong heightAbove(long position) {
+        Map.Entry<Long, Saved> volume = saved.ceilingEntry(position);
+        return volume != null && volume.getValue().after < position
+                ? OptionalLong.of(volume.getValue().height)
+                : OptionalLong.empty();
     }
 
     /** A sheet that has been pruned meanwhile reads as empty. */

@@ -4,7 +4,8 @@
  * <pre>
  * Making    BlockLines turns a block into LineGroups, and extends the accounts' chains
  * Sorting   a SheetWriter packs groups into Sheets under a SheetDirectory; both are SortedGroups, which GroupMerge merges
- * Keeping   RecentLines, a node's volumes. Those of an archive are in node.archive; both are a LineSource
+ * A node    RecentLines, a LineSource
+ * Archives  LineArchive writes the volumes, with a LineCatalogue and a ChainTable; ArchivedLines, a LineSource, reads them
  * </pre>
  */
 package coop.tidewater.ledger.lines;

@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.util.function.LongFunction;
-
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -24,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

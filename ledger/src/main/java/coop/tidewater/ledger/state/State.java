@@ -30,7 +30,6 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
-import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;

@@ -231,7 +231,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
                     (submit.isRepeat() ? repeats : actions).add(ticket);
                 }
                 case Request.Read _ when isHoldingUpActions() -> ticket.answer(SHED);
-                case Request.Blocks _, Request.StateHashAt _ -> downloads.add(ticket);
+                case Request.Blocks _, Request.StateHashAt _, Request.Lookup _ -> downloads.add(ticket);
                 case Request.Read read when read.query() instanceof Query.OfPage -> downloads.add(ticket);
                 case Request.Read read
                 when read.query() instanceof Query.OfAccount || read.query() instanceof Query.OfSpace ->
@@ -267,7 +267,9 @@ final class Caller extends ChannelInboundHandlerAdapter {
     /** Any thread may call this. */
     void readAgain(Ticket ticket) {
         FairScheduler.post(channel.eventLoop(), () -> {
-            (ticket.request() instanceof Request.StateHashAt ? downloads : reads).add(ticket);
+            boolean isDownload =
+                    ticket.request() instanceof Request.StateHashAt || ticket.request() instanceof Request.Lookup;
+            (isDownload ? downloads : reads).add(ticket);
             update();
         });
     }

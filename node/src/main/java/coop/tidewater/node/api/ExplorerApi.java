@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.protocol.api.NodeStatus;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -8,13 +9,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * What onlookers ask for: statements, the feed and the graph. Nothing is prepared for them, and no action or block
+ * What onlookers ask for: the feed and the graph. Nothing is prepared for them, and no action or block
  * passes through here, so they cost nothing while there are none. While there are, they take turns on one
  * thread, which rests as long as it works.
  */
@@ -40,22 +39,16 @@ final class ExplorerApi {
         return scheduler;
     }
 
-    void statement(Caller caller, long account, Target target, Consumer<FullHttpResponse> reply) {
-        long after = target.parameter("after", 0);
-        long through = target.parameter("through", newestPosition());
-        caller.run(scheduler, () -> attempt(() -> new StatementPage(ledger, account).page(after, through)), reply);
-    }
-
     void graph(Caller caller, Target target, Consumer<FullHttpResponse> reply) {
         long firstSeat = target.parameter("first_seat", 0);
         caller.run(scheduler, () -> attempt(() -> Http.json(picture.from(firstSeat))), reply);
     }
 
     /** The connection is the feed's from now on, unless it is refused. */
-    void feed(Channel channel, Caller caller, long after, OptionalLong account, Consumer<FullHttpResponse> refuse) {
+    void feed(Channel channel, Caller caller, long after, long[] subjects, Consumer<FullHttpResponse> refuse) {
         NodeStatus status = host.status();
         if (status.isServing()) {
-            follow(new Feed(channel, caller, this, after, account));
+            follow(new Feed(channel, caller, this, after, subjects));
         } else {
             refuse.accept(Http.problem(Reads.notReady(status)));
         }
@@ -77,15 +70,15 @@ final class ExplorerApi {
     }
 
     /** On the scheduler's thread. */
-    Optional<OpenBlock> blockAt(long position) {
+    OpenBlock blockAt(long position) {
         for (OpenBlock block : openBlocks) {
             if (block.header().firstPosition() <= position
                     && position <= block.header().position()) {
-                return Optional.of(block);
+                return block;
             }
         }
-        Optional<OpenBlock> block = ledger.blockAt(position).map(OpenBlock::new);
-        block.ifPresent(openBlocks::addFirst);
+        OpenBlock block = OpenBlock.at(position, ledger, ArchiveSource.NONE);
+        openBlocks.addFirst(block);
         if (openBlocks.size() > OPEN_BLOCKS) {
             openBlocks.removeLast();
         }

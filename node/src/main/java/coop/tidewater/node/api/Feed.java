@@ -3,12 +3,17 @@ package coop.tidewater.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Inclusion;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One follower's server-sent events. It pulls from the ledger at the follower's own pace, so a slow one holds nothing
@@ -20,34 +25,33 @@ final class Feed {
     private final Channel channel;
     private final Caller caller;
     private final ExplorerApi gallery;
-    private final OptionalLong account;
+    /** As {@link OpenBlock} numbers them; none for everything. */
+    private final long[] subjects;
 
     private long position;
     private boolean hasBegun;
     private long sentMillis;
 
-    Feed(Channel channel, Caller caller, ExplorerApi gallery, long after, OptionalLong account) {
+    Feed(Channel channel, Caller caller, ExplorerApi gallery, long after, long[] subjects) {
         this.channel = channel;
         this.caller = caller;
         this.gallery = gallery;
         this.position = after;
-        this.account = account;
+        this.subjects = subjects;
     }
 
-    /** False if it has nothing to do for now, and is to be asked again. */
+    /** False if it has nothing to do for now, and is to be asked again. It never has more than one turn's events unsent. */
     boolean proceed(long newestPosition) {
         if (caller.isClosed()) {
             return true;
-        }
-        if (caller.isCongested()) {
-            return false;
         }
         if (newestPosition > position) {
             caller.run(gallery.scheduler(), this::takeTurn, Runnable::run);
             return true;
         }
         if (!hasBegun || Source.nowMillis() - sentMillis > HEARTBEAT_MILLIS) {
-            send(": alive\n\n".getBytes(UTF_8));
+            send(": alive\n\n".getBytes(UTF_8)).addListener(_ -> gallery.follow(this));
+            return true;
         }
         return false;
     }
@@ -59,39 +63,65 @@ final class Feed {
     /** Returns what the I/O thread is to do. */
     private Runnable takeTurn() {
         try {
-            Optional<OpenBlock> block = gallery.blockAt(position + 1);
-            if (block.isEmpty()) {
-                return () -> fail(OpenBlock.notKept(position + 1));
-            }
-            byte[] events = nextEvents(block.get()).getBytes(UTF_8);
-            return () -> {
-                send(events);
-                gallery.follow(this);
-            };
+            byte[] events = nextEvents(gallery.blockAt(position + 1)).getBytes(UTF_8);
+            // It goes on as soon as these are out, and not at the next review.
+            return () -> send(events).addListener(_ -> gallery.follow(this));
         } catch (RuntimeException e) {
             return () -> fail(Reads.failed(e));
         }
     }
 
+    /** The block, and then entries whose paths leave out what they share with the one before. */
     private String nextEvents(OpenBlock from) {
         var events = new StringBuilder();
-        while (position < from.header().position() && events.length() < Limits.FEED_TURN_BYTES) {
-            position++;
-            if (account.isEmpty() || from.concerns(position, account.getAsLong())) {
-                events.append("id: " + position + "\ndata: " + from.show(position) + "\n\n");
-            }
+        List<Hash> lastPath = List.of();
+        PrimitiveIterator.OfLong positions =
+                from.positionsAfter(position, subjects).iterator();
+        events.append("event: block\ndata: ").append(Json.of(from.certified())).append("\n\n");
+        while (positions.hasNext() && events.length() < Limits.FEED_TURN_BYTES) {
+            position = positions.nextLong();
+            Response.Entry entry = from.entry(position);
+            events.append("id: ")
+                    .append(position)
+                    .append("\ndata: ")
+                    .append(show(entry, lastPath))
+                    .append("\n\n");
+            lastPath = entry.receipt().inclusion().path();
         }
-        // An id alone is no event, but a follower who reconnects resumes from it.
-        return account.isEmpty() ? events.toString() : events + "id: " + position + "\n\n";
+        if (!positions.hasNext() && position < from.header().position()) {
+            position = from.header().position();
+            events.append(
+                    "id: " + position + "\n\n"); // That is no event, but a follower who reconnects resumes from it.
+        }
+        return events.toString();
     }
 
-    private void send(byte[] events) {
+    private static JsonNode show(Response.Entry entry, List<Hash> lastPath) {
+        Inclusion inclusion = entry.receipt().inclusion();
+        List<Hash> path = inclusion.path();
+        int shared = sharedEnd(path, lastPath);
+        return Json.of(entry.transaction(), inclusion).put("path", Json.hex(out -> {
+            inclusion.outcome().encode(out);
+            out.list(path.subList(0, path.size() - shared), Hash::encode).varint(shared);
+        }));
+    }
+
+    private static int sharedEnd(List<Hash> one, List<Hash> other) {
+        int count = 0;
+        while (count < Math.min(one.size(), other.size())
+                && one.get(one.size() - 1 - count).equals(other.get(other.size() - 1 - count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private ChannelFuture send(byte[] events) {
         if (!hasBegun) {
             channel.write(Http.chunked(Http.EVENT_STREAM));
             hasBegun = true;
         }
         sentMillis = Source.nowMillis();
-        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(events)));
+        return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(events)));
     }
 
     /** A feed never skips. Once it has begun it can only hang up, and the follower hears why on reconnecting. */

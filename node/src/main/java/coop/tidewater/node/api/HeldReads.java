@@ -26,6 +26,8 @@ final class HeldReads {
         return switch (ticket.request()) {
             case Request.Read read -> read.minPosition();
             case Request.StateHashAt at -> at.position();
+            case Request.EntryAt at -> at.position();
+            case Request.Lines lines -> lines.end().position();
             default -> 0;
         };
     }

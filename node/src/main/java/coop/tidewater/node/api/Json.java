@@ -2,22 +2,30 @@ package coop.tidewater.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Instant;
 import java.util.Collection;
@@ -47,6 +55,9 @@ final class Json {
                 object().put("position", ((Request.StateHashAt) request).position())
                         .put("stateHash", hash.toString());
             case Response.Blocks(List<Block> blocks) -> object().set("blocks", array(blocks, Json::of));
+            case Response.Lines(LinePage page) -> JsonRecords.of(page);
+            case Response.Entry(Transaction transaction, Receipt receipt) ->
+                of(transaction, receipt.inclusion()).setAll(of(receipt));
             case Response.Status status -> of(status);
         };
     }
@@ -82,6 +93,36 @@ final class Json {
                 .put("outcome", slug(outcome.verdict()));
         outcome.created().ifPresent(number -> json.put("created", number));
         return json.set("block", of(receipt.block().header())).put("proof", hex(receipt::encode));
+    }
+
+    /** What a position holds, without its proof. */
+    static ObjectNode of(Transaction transaction, Inclusion inclusion) {
+        Outcome outcome = inclusion.outcome();
+        ObjectNode json = object().put("position", inclusion.position()).put("outcome", slug(outcome.verdict()));
+        outcome.created().ifPresent(number -> json.put("created", number));
+        transaction.actor().ifPresent(account -> json.put("signer", AccountName.of(account)));
+        transaction.credit().ifPresent(credit -> {
+            if (!credit.isIssued()) {
+                json.put("payer", AccountName.of(credit.payer()));
+            }
+            json.put("recipient", AccountName.of(credit.recipient()))
+                    .put("amount", credit.amount())
+                    .put("reference", credit.reference());
+        });
+        OpenBlock.spaceOf(new BlockBody.Leaf(transaction, outcome)).ifPresent(space -> json.put("space", space));
+        switch (transaction) {
+            case Action _ -> {}
+            case Payment payment -> json.put("row", payment.row());
+            case Ruling ruling -> {
+                ruling.convicted().forEach(json.putArray("convicted")::add);
+                ruling.suspended().forEach(json.putArray("suspended")::add);
+            }
+        }
+        return json.put("action", HexFormat.of().formatHex(transaction.bytes()));
+    }
+
+    static ObjectNode of(CertifiedHeader block) {
+        return of(block.header()).put("proof", hex(block::encode));
     }
 
     private static ObjectNode of(Query<?> query, Answer answer) {

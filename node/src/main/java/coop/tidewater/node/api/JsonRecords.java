@@ -20,6 +20,10 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Proposal;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -56,8 +60,37 @@ final class JsonRecords {
                 .put("frozen", account.frozen())
                 .put("balance", account.balance())
                 .put("nextNumber", account.used().next())
+                .put("chain", Json.hex(account.lines()::encode))
                 .set("usage", usage(account.usage()))
                 .set("roles", roles);
+    }
+
+    /** The newest line first. */
+    static ObjectNode of(LinePage page) {
+        var lines = new ArrayList<StatementLine>();
+        LineChain end = page.walk(lines::add);
+        return Json.object()
+                .put("chain", Json.hex(end::encode))
+                .put("before", page.before().isEmpty() ? null : Json.hex(page.before()::encode))
+                .set("lines", Json.array(lines.reversed(), JsonRecords::line))
+                .put("proof", Json.hex(page::encode));
+    }
+
+    private static ObjectNode line(StatementLine line) {
+        ObjectNode json = Json.object()
+                .put("position", line.position())
+                .put("time", Json.time(line.timeMillis()))
+                .put("outcome", Json.slug(line.verdict()))
+                .put("flow", Json.slug(line.flow()))
+                .put("change", line.change());
+        if (line.number() != StatementLine.NOT_SIGNED) {
+            json.put("number", line.number());
+        }
+        return line.flow() == StatementLine.Flow.NONE
+                ? json
+                : json.put("counterparty", AccountName.of(line.counterparty()))
+                        .put("amount", line.amount())
+                        .put("reference", line.reference());
     }
 
     private static ObjectNode coop(Coop coop) {

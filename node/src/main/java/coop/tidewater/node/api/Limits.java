@@ -27,11 +27,13 @@ final class Limits {
     /** How much one feed sends before the next onlooker has a turn. */
     static final int FEED_TURN_BYTES = 64 << 10;
 
-    /** A page of a statement ends when it has found, or has read, this much. */
-    static final int STATEMENT_ENTRIES = 20;
+    /** A page of a statement's lines ends when it is this long, or has taken this long. */
+    static final int PAGE_OF_LINES_BYTES = 128 << 10;
 
-    static final int STATEMENT_BLOCKS = 512;
-    static final int STATEMENT_BYTES = 4 << 20;
+    static final Duration PAGE_OF_LINES_TIME = Duration.ofMillis(250);
+
+    /** For an action by its number: among this node's lines, and again in an archive's. */
+    static final Duration NUMBER_SEARCH_TIME = Duration.ofSeconds(1);
 
     /** The replica is asked for its graph at most this often. */
     static final Duration GLIMPSE_INTERVAL = Duration.ofMillis(500);

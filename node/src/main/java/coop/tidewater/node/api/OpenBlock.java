@@ -1,78 +1,118 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.client.AccountName;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.action.Ruling;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
-/** A certified block's actions, by position. Nothing is hashed until one of them is shown. */
+/** A certified block's positions. Nothing is hashed or sorted until it is needed. One thread at a time may use it. */
 final class OpenBlock {
+    /** No account or space will ever have so high a number, and a subject must leave room for an index beside it. */
+    private static final long MAX_SUBJECT = 1 << 29;
+
     private final Block block;
     private final List<BlockBody.Leaf> leaves;
     private @Nullable MerkleTree tree;
+    /** A subject in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
+    private long @Nullable [] bySubject;
 
-    OpenBlock(Block block) {
+    private OpenBlock(Block block) {
         this.block = block;
         this.leaves = BlockBody.of(block).leaves();
     }
 
-    static Problem notKept(long position) {
-        return new Problem(Code.NOT_FOUND, "it does not keep the block with position " + position + "; ask an archive");
+    /** @throws ArchivedException if neither this node nor an archive gives the block */
+    static OpenBlock at(long position, Ledger ledger, ArchiveSource archives) {
+        return new OpenBlock(ledger.blockAt(position)
+                .orElseGet(() -> archives.fromAny("the block with position " + position, _ -> {
+                    throw new ArchivedException("it has no blocks");
+                })));
+    }
+
+    /** What a feed can follow. */
+    static long accountAsSubject(long account) {
+        return 2 * Math.min(account, MAX_SUBJECT);
+    }
+
+    static long spaceAsSubject(long space) {
+        return 2 * Math.min(space, MAX_SUBJECT) + 1;
+    }
+
+    CertifiedHeader certified() {
+        return block.certified();
     }
 
     BlockHeader header() {
         return block.header();
     }
 
-    boolean concerns(long position, long account) {
-        return at(position).transaction().concerns(account, at(position).outcome());
+    /** The positions above that one which are about any of these subjects, in order; or all of them, if there is none. */
+    LongStream positionsAfter(long position, long[] subjects) {
+        LongStream all = subjects.length == 0
+                ? LongStream.rangeClosed(header().firstPosition(), header().position())
+                : Arrays.stream(subjects).flatMap(this::positionsAbout).sorted().distinct();
+        return all.dropWhile(earlier -> earlier <= position);
     }
 
-    /** The action with its receipt. */
-    ObjectNode show(long position) {
+    private LongStream positionsAbout(long subject) {
+        if (bySubject == null) {
+            bySubject = sortedBySubject();
+        }
+        int found = Arrays.binarySearch(bySubject, subject << Integer.SIZE);
+        return Arrays.stream(bySubject, found < 0 ? -found - 1 : found, bySubject.length)
+                .takeWhile(key -> key >>> Integer.SIZE == subject)
+                .map(key -> header().firstPosition() + (int) key);
+    }
+
+    private long[] sortedBySubject() {
+        LongStream.Builder keys = LongStream.builder();
+        for (int i = 0; i < leaves.size(); i++) {
+            int index = i;
+            StatementLine.forEachParty(
+                    leaves.get(i), party -> keys.add(accountAsSubject(party) << Integer.SIZE | index));
+            spaceOf(leaves.get(i)).ifPresent(space -> keys.add(spaceAsSubject(space) << Integer.SIZE | index));
+        }
+        return keys.build().sorted().toArray();
+    }
+
+    /** The space that it changed, if any. An erasure names only its post. */
+    static OptionalLong spaceOf(BlockBody.Leaf leaf) {
+        if (!(leaf.transaction() instanceof Action action) || !leaf.outcome().succeeded()) {
+            return OptionalLong.empty();
+        }
+        return switch (action.operation()) {
+            case Operation.CreateSpace _ -> leaf.outcome().created();
+            case Operation.Invite invite -> OptionalLong.of(invite.space());
+            case Operation.Join join -> OptionalLong.of(join.space());
+            case Operation.Leave leave -> OptionalLong.of(leave.space());
+            case Operation.SetRole set -> OptionalLong.of(set.space());
+            case Operation.Publish post -> OptionalLong.of(post.space());
+            default -> OptionalLong.empty();
+        };
+    }
+
+    Response.Entry entry(long position) {
         if (tree == null) {
             tree = MerkleTree.of(leaves.stream().map(BlockBody.Leaf::hash).toList());
         }
-        BlockBody.Leaf leaf = at(position);
-        var inclusion = new Inclusion(leaf.transaction().id(), position, leaf.outcome(), tree.path(indexOf(position)));
-        ObjectNode json = Json.of(new Receipt(inclusion, block.certified()));
-        leaf.transaction().actor().ifPresent(account -> json.put("signer", AccountName.of(account)));
-        leaf.transaction()
-                .credit()
-                .ifPresent(credit -> json.put("recipient", AccountName.of(credit.recipient()))
-                        .put("amount", credit.amount()));
-        switch (leaf.transaction()) {
-            case Action action -> {
-                if (action.operation() instanceof Operation.Transfer transfer) {
-                    json.put("reference", transfer.reference());
-                }
-            }
-            case Payment payment -> json.put("run", payment.run()).put("row", payment.row());
-            case Ruling ruling -> {
-                ruling.convicted().forEach(json.putArray("convicted")::add);
-                ruling.suspended().forEach(json.putArray("suspended")::add);
-            }
-        }
-        return json.put("action", Json.hex(out -> out.raw(leaf.transaction().bytes())));
-    }
-
-    private BlockBody.Leaf at(long position) {
-        return leaves.get(indexOf(position));
-    }
-
-    private int indexOf(long position) {
-        return Math.toIntExact(position - header().firstPosition());
+        int index = Math.toIntExact(position - header().firstPosition());
+        BlockBody.Leaf leaf = leaves.get(index);
+        var inclusion = new Inclusion(leaf.transaction().id(), position, leaf.outcome(), tree.path(index));
+        return new Response.Entry(leaf.transaction(), new Receipt(inclusion, block.certified()));
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
@@ -68,6 +69,7 @@ final class Reads {
                             .orElseGet(() -> notFound("block with position " + at.position() + " any more"));
                 case Request.Blocks blocks ->
                     new Response.Blocks(ledger.blocks(blocks.fromHeight(), Limits.BLOCKS_ANSWER_BYTES));
+                case Request.Lookup lookup -> new Lookups(ledger, ArchiveSource.NONE).answer(lookup);
                 case Request.Status _ -> status();
                 case Request.Submit _ -> throw new IllegalArgumentException("an action is not a read");
             };

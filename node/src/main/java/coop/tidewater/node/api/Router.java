@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
-import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 
 /** Serves one connection's HTTP requests, one at a time, until it becomes a {@link WebSocket}. */
@@ -89,12 +88,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private void get(Channel channel, Target target) {
-        OptionalLong account = target.statementAccount();
-        if (account.isPresent()) {
-            gallery.statement(caller, account.getAsLong(), target, response -> finish(channel, response));
-        } else {
-            target.read().ifPresentOrElse(read -> askOne(channel, read), () -> page(channel, target));
-        }
+        target.read().ifPresentOrElse(read -> askOne(channel, read), () -> page(channel, target));
     }
 
     /** A browser that reconnects keeps its URL, and adds the id of the last event that it had. */
@@ -103,7 +97,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         long after = lastEventId != null
                 ? Target.number(lastEventId)
                 : target.parameter("after", ledger.certified().header().position());
-        gallery.feed(channel, caller, after, target.accountParameter(), response -> finish(channel, response));
+        gallery.feed(channel, caller, after, target.subjects(), response -> finish(channel, response));
     }
 
     private void askOne(Channel channel, Request request) {

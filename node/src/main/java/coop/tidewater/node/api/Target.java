@@ -6,18 +6,21 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.wire.Decoder;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A URL's path and parameters. */
 final class Target {
-    private static final Pattern STATEMENT = Pattern.compile("/v1/accounts/([^/]+)/statement");
+    /** A line takes ten times its bytes in JSON. */
+    private static final int JSON_LINES = 100;
 
     private final QueryStringDecoder url;
 
@@ -34,15 +37,16 @@ final class Target {
         return values == null ? otherwise : number(values.getFirst());
     }
 
-    OptionalLong accountParameter() {
-        List<String> values = url.parameters().get("account");
-        return values == null ? OptionalLong.empty() : OptionalLong.of(account(values.getFirst()));
+    /** The accounts and spaces that a feed is to follow. */
+    long[] subjects() {
+        return LongStream.concat(
+                        values("account").mapToLong(Target::account).map(OpenBlock::accountAsSubject),
+                        values("space").mapToLong(Target::number).map(OpenBlock::spaceAsSubject))
+                .toArray();
     }
 
-    /** Whose statement this is the URL of, if anyone's. */
-    OptionalLong statementAccount() {
-        Matcher match = STATEMENT.matcher(path());
-        return match.matches() ? OptionalLong.of(account(match.group(1))) : OptionalLong.empty();
+    private Stream<String> values(String name) {
+        return url.parameters().getOrDefault(name, List.of()).stream();
     }
 
     /** The request that a GET of this URL stands for, if any. */
@@ -58,6 +62,9 @@ final class Target {
         return Optional.ofNullable(
                 switch (pattern) {
                     case "accounts/*" -> read(new Query.OfAccount(account(name)));
+                    case "accounts/*/statement" -> new Request.Lines(account(name), chain(), 0, JSON_LINES);
+                    case "accounts/*/action" -> new Request.EntryOf(account(name), parameter("number", 0));
+                    case "entries/*" -> new Request.EntryAt(number(name));
                     case "spaces/*" -> read(new Query.OfSpace(number(name)));
                     case "spaces/*/newest-post" -> read(new Query.OfNewestPost(number(name)));
                     case "posts/*" -> read(new Query.OfPost(number(name)));
@@ -73,6 +80,13 @@ final class Target {
 
     private Request read(Query<?> query) {
         return new Request.Read(query, parameter("min_position", 0));
+    }
+
+    private LineChain chain() {
+        return values("chain")
+                .map(hex -> Decoder.whole(HexFormat.of().parseHex(hex), LineChain::decode))
+                .findFirst()
+                .orElse(LineChain.EMPTY);
     }
 
     private static long account(String name) {

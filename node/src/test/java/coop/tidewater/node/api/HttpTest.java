@@ -158,7 +158,7 @@ class HttpTest extends OverHttp {
                 "receipts/ab",
                 "epochs?from=x",
                 "accounts/1-00/statement",
-                "accounts/1/statement?through=x",
+                "accounts/1/statement?chain=x",
                 "feed?after=-1",
                 "graph?first_seat=x",
                 "spaces/0?min_position=",
@@ -199,8 +199,10 @@ class HttpTest extends OverHttp {
         for (var path : document.get("paths").properties()) {
             JsonNode schema = path.getValue().at("/get/responses/200/content/application~1json/schema");
             if (!schema.isMissingNode()) {
-                var response = get(
-                        path.getKey().replace("{id}", action.id().toString()).replaceAll("\\{\\w+}", "0"));
+                var response = get(path.getKey()
+                        .replace("{id}", action.id().toString())
+                        .replace("entries/{position}", "entries/1")
+                        .replaceAll("\\{\\w+}", "0"));
                 assertThat(response.statusCode()).as(path.getKey()).isEqualTo(200);
                 assertFits(json(response.body()), schema, document);
             }

@@ -14,7 +14,7 @@ public final class JsonFuzzing {
         return Stream.of(
                         "{\"action\": \"01aa\"}",
                         "[{\"action\": \"01aa\"}, {\"get\": \"/v1/spaces/0/newest-post?min_position=3\"}]",
-                        "/v1/accounts/1-95/statement?after=1&account=1-95",
+                        "/v1/accounts/1-95/statement?chain=00&account=1-95&space=3",
                         "/v1/receipts/" + Hash.ZERO,
                         "/v1/blocks?from=1")
                 .map(text -> text.getBytes(UTF_8));
@@ -25,8 +25,7 @@ public final class JsonFuzzing {
         asTheRouterDoes(() -> JsonRequests.batch(input));
         asTheRouterDoes(() -> {
             var target = new Target(new String(input, UTF_8));
-            target.statementAccount();
-            target.accountParameter();
+            target.subjects();
             target.read();
         });
     }

@@ -27,10 +27,6 @@ public sealed interface Transaction permits Action, Payment, Ruling {
         };
     }
 
-    default boolean isBy(long account) {
-        return actor().equals(OptionalLong.of(account));
-    }
-
     /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
     default Optional<Operation.Credit> credit() {
         return switch (this) {
@@ -40,15 +36,6 @@ public sealed interface Transaction permits Action, Payment, Ruling {
                         new Operation.Credit(payment.payer(), payment.recipient(), payment.amount(), payment.run()));
             case Ruling _ -> Optional.empty();
         };
-    }
-
-    /** Whether the account signed it, or was paid by it. A payer sees its batches, which hold their payments. */
-    default boolean concerns(long account, Outcome outcome) {
-        return isBy(account)
-                ? this instanceof Action
-                : outcome.succeeded()
-                        && credit().filter(credit -> credit.recipient() == account || credit.payer() == account)
-                                .isPresent();
     }
 
     static Transaction of(byte[] bytes) {

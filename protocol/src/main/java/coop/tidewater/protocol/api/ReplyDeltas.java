@@ -22,7 +22,8 @@ public final class ReplyDeltas {
     private final byte[][] lastByKind = new byte[LAST_KIND + 1][0];
 
     Frame shorten(Frame.Reply reply) {
-        if (!(reply.response() instanceof Response.Proved || reply.response() instanceof Problem)) {
+        if (!(reply.response() instanceof Response.Proved || reply.response() instanceof Problem)
+                || reply.response() instanceof Response.Entry) {
             return reply;
         }
         var out = new Encoder();

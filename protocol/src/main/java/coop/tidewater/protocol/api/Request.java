@@ -3,6 +3,7 @@ package coop.tidewater.protocol.api;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -30,6 +31,10 @@ public sealed interface Request {
             case 4 -> new StateHashAt(in.varint());
             case 5 -> new Blocks(in.varint());
             case 6 -> new Status();
+            case 20 -> new Lines(in.varint(), LineChain.decode(in), in.varint(), in.varint());
+            case 21 -> new AccountSince(in.varint(), in.varint());
+            case 22 -> new EntryAt(in.varint());
+            case 23 -> new EntryOf(in.varint(), in.varint());
             default -> throw new MalformedException("there is no request of kind " + kind);
         };
     }
@@ -105,6 +110,45 @@ public sealed interface Request {
         @Override
         public void encode(Encoder out) {
             out.octet(5).varint(fromHeight);
+        }
+    }
+
+    /** A question about the past, which a node may have to take to an archive. */
+    sealed interface Lookup extends Request {}
+
+    /**
+     * The last lines of a chain: at least one, and no more than about so many, or than go back to that time.
+     *
+     * @param end an empty one stands for the account's newest
+     */
+    record Lines(long account, LineChain end, long fromMillis, long count) implements Lookup {
+        @Override
+        public void encode(Encoder out) {
+            end.encode(out.octet(20).varint(account));
+            out.varint(fromMillis).varint(count);
+        }
+    }
+
+    /** The account as of a block of that time or later, the earlier the better. */
+    record AccountSince(long account, long timeMillis) implements Lookup {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(21).varint(account).varint(timeMillis);
+        }
+    }
+
+    record EntryAt(long position) implements Lookup {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(22).varint(position);
+        }
+    }
+
+    /** The action that used this number. */
+    record EntryOf(long signer, long number) implements Lookup {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(23).varint(signer).varint(number);
         }
     }
 

@@ -2,15 +2,18 @@ package coop.tidewater.protocol.api;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's answer to one {@link Request}. */
 public sealed interface Response
-        permits Response.Proved, Response.StateHash, Response.Blocks, Response.Status, Problem {
+        permits Response.Proved, Response.StateHash, Response.Blocks, Response.Lines, Response.Status, Problem {
     void encode(Encoder out);
 
     /** @param anchor the block that the stream last named */
@@ -33,6 +36,8 @@ public sealed interface Response
             case 4 -> new StateHash(Hash.decode(in));
             case 5 -> new Blocks(in.list(Integer.MAX_VALUE, Block::decode));
             case 6 -> Status.decode(in);
+            case 20 -> new Lines(LinePage.decode(in));
+            case 21 -> Entry.decode(in, certified(named(anchor)));
             default -> throw new MalformedException("there is no response of kind " + kind);
         };
     }
@@ -92,6 +97,31 @@ public sealed interface Response
         @Override
         public void encode(Encoder out) {
             answer.proof().encode(out.octet(3));
+        }
+    }
+
+    /** What a position holds, with its receipt. */
+    record Entry(Transaction transaction, Receipt receipt) implements Proved {
+        static Entry decode(Decoder in, CertifiedHeader block) {
+            return new Entry(Transaction.of(in.bytes(Item.MAX_BYTES)), new Receipt(Inclusion.decode(in), block));
+        }
+
+        @Override
+        public Anchor anchor() {
+            return Anchor.of(receipt.block());
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            receipt.inclusion().encode(out.octet(21).bytes(transaction.bytes()));
+        }
+    }
+
+    /** It is checked against the chain that was asked for, and so needs no block. */
+    record Lines(LinePage page) implements Response {
+        @Override
+        public void encode(Encoder out) {
+            page.encode(out.octet(20));
         }
     }
 

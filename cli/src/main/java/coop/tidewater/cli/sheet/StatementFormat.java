@@ -1,0 +1,128 @@
+package coop.tidewater.cli.sheet;
+
+import static java.time.ZoneOffset.UTC;
+
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.statement.StatementLine.Flow;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+
+/** A statement as a file, the newest line first. The page writes the same (web/src/export.ts). */
+public enum StatementFormat {
+    /** The last row is the opening balance, so a file that was cut short cannot pass for a whole one. */
+    CSV {
+        @Override
+        public void write(Statement statement, Hash network, Writer out) throws IOException {
+            CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
+            csv.writeRecord("position", "time", "what", "counterparty", "reference", "change", "balance");
+            writeBalance(csv, statement.period().untilMillis(), "closing balance", statement.closingBalance());
+            long opening = statement.read(entry -> {
+                StatementLine line = entry.line();
+                if (line.flow() != Flow.NONE) {
+                    csv.writeRecord(
+                            Long.toString(line.position()),
+                            Words.time(line.timeMillis()),
+                            what(line),
+                            AccountName.of(line.counterparty()),
+                            inert(line.reference()),
+                            Long.toString(line.change()),
+                            Long.toString(entry.balance()));
+                }
+            });
+            writeBalance(csv, statement.period().fromMillis(), "opening balance", opening);
+            csv.flush();
+        }
+    },
+
+    /** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. */
+    OFX {
+        @Override
+        public void write(Statement statement, Hash network, Writer out) throws IOException {
+            String from = ofxTime(statement.period().fromMillis());
+            String until = ofxTime(statement.period().untilMillis());
+            out.write(OFX_HEAD.formatted(
+                    until, network.toString().substring(0, 8), AccountName.of(statement.account()), from, until));
+            for (var next = statement.next(); next.isPresent(); next = statement.next()) {
+                StatementLine line = next.get().line();
+                if (line.change() != 0) {
+                    out.write("<STMTTRN><TRNTYPE>" + (line.change() > 0 ? "CREDIT" : "DEBIT") + "</TRNTYPE><DTPOSTED>"
+                            + ofxTime(line.timeMillis()) + "</DTPOSTED><TRNAMT>" + line.change() + "</TRNAMT><FITID>"
+                            + line.position() + "</FITID><NAME>"
+                            + (line.flow() == Flow.ISSUED ? "issued" : AccountName.of(line.counterparty())) + "</NAME>"
+                            + memo(line.reference()) + "</STMTTRN>\n");
+                }
+            }
+            out.write(OFX_TAIL.formatted(statement.closingBalance(), until, statement.read(_ -> {}), from));
+        }
+    };
+
+    private static final DateTimeFormatter OFX_TIME =
+            DateTimeFormatter.ofPattern("yyyyMMddHHmmss").withZone(UTC);
+    private static final String OFX_HEAD = """
+            <?xml version="1.0" encoding="UTF-8" standalone="no"?>
+            <?OFX OFXHEADER="200" VERSION="220" SECURITY="NONE" OLDFILEUID="NONE" NEWFILEUID="NONE"?>
+            <OFX>
+            <SIGNONMSGSRSV1><SONRS><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+            <DTSERVER>%s</DTSERVER><LANGUAGE>ENG</LANGUAGE></SONRS></SIGNONMSGSRSV1>
+            <BANKMSGSRSV1><STMTTRNRS><TRNUID>0</TRNUID><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+            <STMTRS><CURDEF>XXX</CURDEF>
+            <BANKACCTFROM><BANKID>%s</BANKID><ACCTID>%s</ACCTID><ACCTTYPE>CHECKING</ACCTTYPE></BANKACCTFROM>
+            <BANKTRANLIST><DTSTART>%s</DTSTART><DTEND>%s</DTEND>
+            """;
+    private static final String OFX_TAIL = """
+            </BANKTRANLIST>
+            <LEDGERBAL><BALAMT>%s</BALAMT><DTASOF>%s</DTASOF></LEDGERBAL>
+            <BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
+            <VALUE>%s</VALUE><DTASOF>%s</DTASOF></BAL></BALLIST>
+            </STMTRS></STMTTRNRS></BANKMSGSRSV1>
+            </OFX>
+            """;
+
+    public abstract void write(Statement statement, Hash network, Writer out) throws IOException;
+
+    private static void writeBalance(CsvWriter csv, long timeMillis, String what, long balance) {
+        csv.writeRecord("", Words.time(timeMillis), what, "", "", "", Long.toString(balance));
+    }
+
+    private static String what(StatementLine line) {
+        if (line.flow() != Flow.UNMOVED) {
+            return Words.of(line.flow());
+        }
+        return line.verdict() == Verdict.DONE ? "paid to itself" : "refused: " + Words.of(line.verdict());
+    }
+
+    /** Anyone can send a reference, and a spreadsheet would run one that begins like a formula. */
+    private static String inert(String reference) {
+        String text = plain(reference);
+        return !text.isEmpty() && "=+-@".indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
+    }
+
+    private static String memo(String reference) {
+        String text =
+                plain(reference).replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+        return text.isEmpty() ? "" : "<MEMO>" + text + "</MEMO>";
+    }
+
+    /** XML cannot hold the last two characters of the first plane. */
+    private static String plain(String reference) {
+        return reference.isEmpty()
+                ? reference
+                : Words.harmless(reference)
+                        .replace('\ufffe', ' ')
+                        .replace('\uffff', ' ')
+                        .strip();
+    }
+
+    private static String ofxTime(long millis) {
+        return OFX_TIME.format(Instant.ofEpochMilli(millis));
+    }
+}

@@ -1,0 +1,130 @@
+package coop.tidewater.ledger.lines;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * An archive's lines, as of the moment when this was made. A volume is an index of its parts, and a part is a directory and then its
+ * sheets, so any group is three short reads away. Nothing that it gives is proved.
+ */
+public final class ArchivedLines implements LineSource {
+    /** Far more than any index, directory, sheet or proof takes. */
+    private static final int MAX_PIECE_BYTES = 8 << 20;
+
+    private final ArchiveReader archive;
+    private final LineCatalogue catalogue;
+
+    public ArchivedLines(ArchiveReader archive) {
+        this.archive = archive;
+        this.catalogue = LineCatalogue.read(archive);
+    }
+
+    @Override
+    public Optional<SortedGroups> volumeAt(long position) {
+        return catalogue.volumes().stream()
+                .filter(volume -> volume.position() >= position)
+                .findFirst()
+                .map(volume -> open(archive, volume, 0));
+    }
+
+    /** The first proof of the account that was taken at that time or later, if there is one yet. */
+    public Optional<Answer> proofSince(long account, long timeMillis) {
+        List<LineCatalogue.Volume> volumes = catalogue.finalVolumes();
+        int earlier = (int) volumes.stream()
+                .takeWhile(volume -> volume.timeMillis() < timeMillis)
+                .count();
+        int found = firstWhere(volumes, earlier, account, row -> row.proof().volumes() > earlier);
+        if (found == volumes.size()) {
+            return Optional.empty();
+        }
+        ChainTable.Proof proof =
+                ChainTable.read(archive, volumes.get(found), account).proof();
+        byte[] bytes = exactly(archive, volumes.get(found).proofsName(), proof.offset(), proof.bytes());
+        return Optional.of(Decoder.whole(bytes, Answer::decode));
+    }
+
+    /**
+     * The volumes that most likely have the action with this number: that in which the account's numbers rose above it, and the next.
+     * Only an action that comes hours after one with a higher number is in neither.
+     */
+    public Stream<SortedGroups> likeliestFor(long account, long number) {
+        int found = firstWhere(catalogue.finalVolumes(), 0, account, row -> row.nextNumber() > number);
+        return catalogue.finalVolumes().stream().skip(found).limit(2).map(volume -> open(archive, volume, 0));
+    }
+
+    /** The test must hold for all rows after the first that passes it. */
+    private int firstWhere(List<LineCatalogue.Volume> volumes, int from, long account, Predicate<ChainTable.Row> test) {
+        int low = from;
+        for (int high = volumes.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (test.test(ChainTable.read(archive, volumes.get(middle), account))) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** @param aheadBytes how much to read at once, for whoever goes through all of it */
+    static SortedGroups open(ArchiveReader archive, LineCatalogue.Volume volume, int aheadBytes) {
+        List<SheetDirectory.Entry> parts = SheetDirectory.decode(whole(archive, volume.indexName()));
+        return new SheetDirectory(
+                parts,
+                part -> new Part(archive, volume.partName(part), aheadBytes)
+                        .open(parts.get(part).bytes()));
+    }
+
+    static byte[] whole(ArchiveReader archive, String name) {
+        return archive.range(name, 0, MAX_PIECE_BYTES).orElseThrow(() -> new ArchivedException("it lacks " + name));
+    }
+
+    static byte[] exactly(ArchiveReader archive, String name, long offset, int length) {
+        MalformedException.require(offset >= 0 && length > 0 && length <= MAX_PIECE_BYTES, "an index is damaged");
+        return archive.range(name, offset, length)
+                .filter(bytes -> bytes.length == length)
+                .orElseThrow(() -> new ArchivedException("it lacks some or all of " + name));
+    }
+
+    private static final class Part {
+        private final ArchiveReader archive;
+        private final String name;
+        private final int aheadBytes;
+        private byte[] held = new byte[0];
+        private long heldFrom;
+
+        Part(ArchiveReader archive, String name, int aheadBytes) {
+            this.archive = archive;
+            this.name = name;
+            this.aheadBytes = aheadBytes;
+        }
+
+        SortedGroups open(int directoryBytes) {
+            List<SheetDirectory.Entry> sheets = SheetDirectory.decode(exactly(archive, name, 0, directoryBytes));
+            var starts = new long[sheets.size() + 1];
+            starts[0] = directoryBytes;
+            for (int sheet = 0; sheet < sheets.size(); sheet++) {
+                starts[sheet + 1] = starts[sheet] + sheets.get(sheet).bytes();
+            }
+            return new SheetDirectory(
+                    sheets,
+                    sheet -> new LineSheet(read(starts[sheet], sheets.get(sheet).bytes(), starts[sheets.size()])));
+        }
+
+        private byte[] read(long start, int length, long end) {
+            if (start < heldFrom || start + length > heldFrom + held.length) {
+                held = exactly(archive, name, start, Math.max(length, (int) Math.min(aheadBytes, end - start)));
+                heldFrom = start;
+            }
+            return Arrays.copyOfRange(held, (int) (start - heldFrom), (int) (start - heldFrom) + length);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package coop.tidewater.ledger.lines;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * What an archive knows of each account: enough to go on writing its lines. It is saved with each final volume, a row of fixed width
+ * for each account, so that a binary search over those volumes finds an old action, or an old proof, in a dozen short reads.
+ */
+final class ChainTable {
+    private static final int ROW_BYTES = 72;
+    private static final int ROWS_PER_PART = 1 << 16;
+
+    /**
+     * @param nextNumber is above every number that the account has used
+     * @param unproved how many lines it has had since its last proof
+     */
+    record Row(LineChain chain, long nextNumber, long unproved, Proof proof) {
+        private static Row of(ByteBuffer row) {
+            return new Row(
+                    new LineChain(row.getLong(), new Hash(row.getLong(), row.getLong(), row.getLong(), row.getLong())),
+                    row.getLong(),
+                    row.getLong(),
+                    new Proof(row.getInt(), row.getLong(), row.getInt()));
+        }
+
+        private void putIn(ByteBuffer row) {
+            row.putLong(chain.position()).put(chain.head().bytes());
+            row.putLong(nextNumber).putLong(unproved);
+            row.putInt(proof.volumes).putLong(proof.offset).putInt(proof.bytes);
+        }
+
+        Row with(LineChain longer) {
+            return new Row(longer, nextNumber, unproved, proof);
+        }
+
+        Row counting(LineGroup group) {
+            return new Row(chain, Math.max(nextNumber, group.signed().until()), unproved + group.count(), proof);
+        }
+
+        Row provedBy(Proof newest) {
+            return new Row(chain, nextNumber, 0, newest);
+        }
+    }
+
+    /** Where the account's newest proof lies: in the last of the first so many final volumes, or nowhere if that is 0. */
+    record Proof(int volumes, long offset, int bytes) {}
+
+    private final List<byte[]> parts = new ArrayList<>();
+
+    static ChainTable load(ArchiveReader archive, LineCatalogue.Volume volume) {
+        var table = new ChainTable();
+        int count = Decoder.whole(ArchivedLines.whole(archive, volume.name("chains")), in -> in.varint(1 << 15));
+        for (int part = 0; part < count; part++) {
+            table.parts.add(ArchivedLines.exactly(archive, partName(volume, part), 0, ROWS_PER_PART * ROW_BYTES));
+        }
+        return table;
+    }
+
+    /** A row of a table that was saved. An account beyond its end had no lines yet. */
+    static Row read(ArchiveReader archive, LineCatalogue.Volume volume, long account) {
+        return Row.of(
+                ByteBuffer.wrap(archive.range(partName(volume, account / ROWS_PER_PART), offsetOf(account), ROW_BYTES)
+                        .filter(row -> row.length == ROW_BYTES)
+                        .orElseGet(() -> new byte[ROW_BYTES])));
+    }
+
+    void save(ArchiveStore store, LineCatalogue.Volume volume) {
+        for (int part = 0; part < parts.size(); part++) {
+            store.put(partName(volume, part), parts.get(part));
+        }
+        store.put(volume.name("chains"), new Encoder().varint(parts.size()).toBytes());
+    }
+
+    long size() {
+        return (long) parts.size() * ROWS_PER_PART;
+    }
+
+    Row get(long account) {
+        return Row.of(rowOf(account));
+    }
+
+    void change(long account, UnaryOperator<Row> change) {
+        change.apply(get(account)).putIn(rowOf(account));
+    }
+
+    private ByteBuffer rowOf(long account) {
+        while (size() <= account) {
+            parts.add(new byte[ROWS_PER_PART * ROW_BYTES]);
+        }
+        return ByteBuffer.wrap(parts.get((int) (account / ROWS_PER_PART)), offsetOf(account), ROW_BYTES);
+    }
+
+    private static int offsetOf(long account) {
+        return (int) (account % ROWS_PER_PART) * ROW_BYTES;
+    }
+
+    private static String partName(LineCatalogue.Volume volume, long part) {
+        return volume.name("chains-" + part);
+    }
+}

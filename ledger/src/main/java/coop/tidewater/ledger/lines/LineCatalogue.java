@@ -1,0 +1,74 @@
+package coop.tidewater.ledger.lines;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+
+/**
+ * An archive's volumes of lines, which follow one another from the genesis without a gap. It is the one object of theirs that is
+ * ever replaced, and it is written after those that it names.
+ *
+ * @param retired volumes that the last change merged away. They are deleted with the next, when no reader has them open any more
+ */
+record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
+    static final LineCatalogue EMPTY = new LineCatalogue(List.of(), List.of());
+    static final String NAME = "lines/catalogue";
+    /** A volume of this level is never merged again, and has the accounts' {@link ChainTable} and their proofs beside it. */
+    static final int FINAL_LEVEL = 2;
+
+    private static final int MAX_BYTES = 16 << 20;
+
+    /** It ends with the block of that height, position and time. */
+    record Volume(int level, long height, long position, long timeMillis, int parts) {
+        String name(String object) {
+            return "lines/%d/%012d/%s".formatted(level, height, object);
+        }
+
+        String indexName() {
+            return name("index");
+        }
+
+        String partName(int part) {
+            return name("part-" + part);
+        }
+
+        String proofsName() {
+            return name("proofs");
+        }
+
+        private static Volume decode(Decoder in) {
+            return new Volume(
+                    in.varint(FINAL_LEVEL), in.varint(), in.varint(), in.varint(), in.varint(Integer.MAX_VALUE));
+        }
+
+        private void encode(Encoder out) {
+            out.varint(level).varint(height).varint(position).varint(timeMillis).varint(parts);
+        }
+    }
+
+    static LineCatalogue read(ArchiveReader archive) {
+        return archive.range(NAME, 0, MAX_BYTES)
+                .map(bytes -> Decoder.whole(
+                        bytes,
+                        in -> new LineCatalogue(
+                                in.list(MAX_BYTES, Volume::decode), in.list(MAX_BYTES, Volume::decode))))
+                .orElse(EMPTY);
+    }
+
+    byte[] bytes() {
+        return new Encoder()
+                .list(volumes, Volume::encode)
+                .list(retired, Volume::encode)
+                .toBytes();
+    }
+
+    long height() {
+        return volumes.isEmpty() ? 0 : volumes.getLast().height;
+    }
+
+    /** They come first. */
+    List<Volume> finalVolumes() {
+        return volumes.stream().takeWhile(volume -> volume.level == FINAL_LEVEL).toList();
+    }
+}

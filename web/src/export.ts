@@ -1,0 +1,69 @@
+/** A statement as a file, just as `commons statement` writes it. */
+import { changeOf, type Line } from "./lines.ts";
+import { accountName } from "./names.ts";
+import type { Statement } from "./statement.ts";
+import { toHex } from "./wire.ts";
+
+const isoTime = (millis: bigint) => `${new Date(Number(millis)).toISOString().slice(0, -5)}Z`;
+const ofxTime = (millis: bigint) => isoTime(millis).replace(/\D/g, "");
+
+/** Anyone can send a reference, so it must not be able to end a line, turn the writing round, or spoil XML. */
+const plain = (reference: string) =>
+  reference.replace(/[\p{Cc}\p{Zl}\p{Zp}\u202a-\u202e\u2066-\u2069\ufffe\uffff]/gu, " ").trim();
+
+/** A spreadsheet would run a cell that begins like a formula. */
+function cell(reference: string): string {
+  const text = plain(reference).replace(/^[=+\-@]/, "'$&");
+  return /[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
+
+function what({ flow, verdict }: Line): string {
+  if (flow !== "unmoved") return flow;
+  return verdict === "done" ? "paid to itself" : `refused: ${verdict}`;
+}
+
+export function statementAsCsv({ period, opening, closing, rows }: Statement): string {
+  const payments = rows
+    .filter(({ line }) => line.flow !== "none")
+    .map(({ line, balance }) => {
+      const cells = [what(line), accountName(line.counterparty), cell(line.reference), changeOf(line), balance];
+      return `${line.position},${isoTime(line.time)},${cells.join()}\n`;
+    });
+  return `position,time,what,counterparty,reference,change,balance
+,${isoTime(period.until)},closing balance,,,,${closing}
+${payments.join("")},${isoTime(period.from)},opening balance,,,,${opening}
+`;
+}
+
+function transaction(line: Line): string {
+  const change = changeOf(line);
+  const name = line.flow === "issued" ? "issued" : accountName(line.counterparty);
+  const memo = plain(line.reference).replaceAll("&", "&amp;").replaceAll("<", "&lt;").replaceAll(">", "&gt;");
+  return (
+    `<STMTTRN><TRNTYPE>${change > 0n ? "CREDIT" : "DEBIT"}</TRNTYPE><DTPOSTED>${ofxTime(line.time)}</DTPOSTED>` +
+    `<TRNAMT>${change}</TRNAMT><FITID>${line.position}</FITID><NAME>${name}</NAME>` +
+    `${memo && `<MEMO>${memo}</MEMO>`}</STMTTRN>\n`
+  );
+}
+
+/** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. */
+export function statementAsOfx({ account, period, opening, closing, rows }: Statement, network: Uint8Array): string {
+  const [from, until] = [ofxTime(period.from), ofxTime(period.until)];
+  const payments = rows.filter(({ line }) => changeOf(line) !== 0n).map(({ line }) => transaction(line));
+  return `<?xml version="1.0" encoding="UTF-8" standalone="no"?>
+<?OFX OFXHEADER="200" VERSION="220" SECURITY="NONE" OLDFILEUID="NONE" NEWFILEUID="NONE"?>
+<OFX>
+<SIGNONMSGSRSV1><SONRS><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+<DTSERVER>${until}</DTSERVER><LANGUAGE>ENG</LANGUAGE></SONRS></SIGNONMSGSRSV1>
+<BANKMSGSRSV1><STMTTRNRS><TRNUID>0</TRNUID><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+<STMTRS><CURDEF>XXX</CURDEF>
+<BANKACCTFROM><BANKID>${toHex(network).slice(0, 8)}</BANKID><ACCTID>${accountName(account)}</ACCTID><ACCTTYPE>CHECKING</ACCTTYPE></BANKACCTFROM>
+<BANKTRANLIST><DTSTART>${from}</DTSTART><DTEND>${until}</DTEND>
+${payments.join("")}</BANKTRANLIST>
+<LEDGERBAL><BALAMT>${closing}</BALAMT><DTASOF>${until}</DTASOF></LEDGERBAL>
+<BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
+<VALUE>${opening}</VALUE><DTASOF>${from}</DTASOF></BAL></BALLIST>
+</STMTRS></STMTTRNRS></BANKMSGSRSV1>
+</OFX>
+`;
+}

@@ -1,0 +1,121 @@
+/** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
+import { Outcome } from "./actions.ts";
+import { CertifiedHeader } from "./blocks.ts";
+import type { Client } from "./client.ts";
+import { hash, Path } from "./crypto.ts";
+import { pause, type Trying } from "./failover.ts";
+import type { NodeLink } from "./node.ts";
+import { queries } from "./queries.ts";
+import { type AnyEntry, entryOf, movementsOf } from "./receipts.ts";
+import { Setback } from "./setback.ts";
+import { prove } from "./unproved.ts";
+import { decode, fromHex, record, varint } from "./wire.ts";
+
+/** A feed that is quiet for this long moves to another node, in case this one is keeping actions back. */
+const QUIET_FEED_MILLIS = 20_000;
+const PAUSE_BETWEEN_FEEDS_MILLIS = 250;
+
+/** An entry's path, without the hashes at its end that the entry before had too. */
+export const ShortPath = record({ outcome: Outcome, own: Path, shared: varint });
+
+export interface Following extends Omit<Trying, "patienceMillis"> {
+  /** With either of these, only what is about one of them. That none of it is left out is then only the node's word. */
+  readonly accounts?: readonly bigint[];
+  readonly spaces?: readonly bigint[];
+}
+
+/** The actions, payments and rulings after a position, in order, each once, through any number of failing nodes, until stopped. */
+export async function* feed(client: Client, after: bigint, following: Following = {}): AsyncGenerator<AnyEntry> {
+  const { signal, onSetback, accounts = [], spaces = [] } = following;
+  const filter = [...accounts.map((each) => `&account=${each}`), ...spaces.map((each) => `&space=${each}`)].join("");
+  while (!signal?.aborted) {
+    const link = client.nodes.current;
+    const hangUp = new AbortController();
+    const stop = () => hangUp.abort();
+    let isAtFault = false;
+    const events = new Events(client, link, hangUp.signal);
+    let quiet = setTimeout(stop, QUIET_FEED_MILLIS);
+    signal?.addEventListener("abort", stop);
+    try {
+      for await (const entry of events.entries(`/v1/feed?after=${after}${filter}`)) {
+        const { position } = entry.receipt.inclusion;
+        prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
+        prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
+        after = position;
+        clearTimeout(quiet);
+        yield entry;
+        quiet = setTimeout(stop, QUIET_FEED_MILLIS);
+      }
+    } catch (error) {
+      isAtFault = !hangUp.signal.aborted;
+      if (isAtFault) onSetback?.(Setback.of(link.address, error));
+    } finally {
+      clearTimeout(quiet);
+      signal?.removeEventListener("abort", stop);
+      stop();
+    }
+    if (filter && !isAtFault) after = events.passed(after);
+    client.nodes.turnFrom(link);
+    await pause(PAUSE_BETWEEN_FEEDS_MILLIS);
+  }
+}
+
+function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly bigint[]): boolean {
+  const parties = movementsOf(entry).flatMap(({ payer, recipient }) => [payer, recipient]);
+  if (accounts.some((account) => parties.includes(account))) return true;
+  if (!("action" in entry)) return false;
+  const { signer, operation } = entry.action;
+  const created = operation.kind === "createSpace" ? entry.receipt.inclusion.outcome.created : undefined;
+  const space = "space" in operation ? operation.space : created;
+  return accounts.includes(signer) || (space !== undefined && spaces.includes(space));
+}
+
+/** One connection's events: blocks, each followed by some of its entries. */
+class Events {
+  #block: CertifiedHeader | undefined;
+
+  constructor(
+    private readonly client: Client,
+    private readonly link: NodeLink,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  async *entries(url: string): AsyncGenerator<AnyEntry> {
+    let path: readonly Uint8Array[] = [];
+    for await (const data of this.link.events(url, this.signal)) {
+      const json = JSON.parse(data);
+      if (json.proof) {
+        await this.#begin(decode(CertifiedHeader, fromHex(json.proof)));
+        continue;
+      }
+      prove(this.#block, "reply", "an entry comes before any block");
+      const { outcome, own, shared } = decode(ShortPath, fromHex(json.path));
+      path = [...own, ...path.slice(path.length - Number(shared))];
+      const transaction = fromHex(json.action);
+      const inclusion = { actionId: hash(transaction), position: BigInt(json.position), outcome, path };
+      const entry = entryOf(transaction, { inclusion, block: this.#block });
+      this.client.accept(entry);
+      yield entry;
+    }
+  }
+
+  /** Where a filtered feed may resume, so that the next node need not search again what this one has. */
+  passed(after: bigint): bigint {
+    try {
+      if (!this.#block) return after;
+      this.client.verifier.checkHeader(this.#block);
+      const before = this.#block.header.position - this.#block.header.actionCount;
+      return before > after ? before : after;
+    } catch {
+      return after;
+    }
+  }
+
+  async #begin(block: CertifiedHeader): Promise<void> {
+    this.#block = block;
+    if (block.header.epoch < this.client.verifier.knownRosters) return;
+    // Any read brings the rosters along.
+    const attempt = { signal: this.signal, isRepeat: false, onTaken() {} };
+    await this.link.ask([{ kind: "read", question: queries.account(0n).question, minPosition: 0n }], attempt);
+  }
+}

@@ -1,0 +1,174 @@
+/** An account's lines, proved complete, and what became of an old action (PROTOCOL.md, section 6.1). */
+import { type Action, actionId } from "./actions.ts";
+import type { Client } from "./client.ts";
+import type { Trying } from "./failover.ts";
+import type { Request } from "./frames.ts";
+import { changeOf, type LineChain, type LinkedLine, openPage } from "./lines.ts";
+import type { Claim } from "./node.ts";
+import { queries } from "./queries.ts";
+import { type AnyEntry, type Entry, entryOf } from "./receipts.ts";
+import { NoAnswer } from "./setback.ts";
+import type { Account } from "./state.ts";
+import { prove } from "./unproved.ts";
+import { equal, MAX_VARINT } from "./wire.ts";
+
+/** A line, and the balance after it. */
+export interface StatementRow extends LinkedLine {
+  readonly balance: bigint;
+}
+
+/** Where an account's lines are read back from: its proved record, or `beginningOf` a row. */
+export type Footing = Pick<Account, "lines" | "balance">;
+
+export const beginningOf = ({ line, before, balance }: StatementRow): Footing => ({
+  lines: before,
+  balance: balance - changeOf(line),
+});
+
+/** In block time, up to but not including `until`. */
+export interface Period {
+  readonly from: bigint;
+  readonly until: bigint;
+}
+
+/** How far back the reader means to go, so that a node sends no more. */
+interface Wanted {
+  readonly from?: bigint;
+  readonly count?: bigint;
+}
+
+/**
+ * All the rows that lead to a footing, the newest first, a page at a time. A node can refuse a page, and another is asked, but
+ * none can leave a line out, or change one or its place.
+ */
+export async function* rowsBefore(
+  client: Client,
+  account: bigint,
+  footing: Footing,
+  { from = 0n, count = MAX_VARINT, ...trying }: Wanted & Trying = {},
+): AsyncGenerator<StatementRow[]> {
+  for (let { lines: end, balance } = footing; end.position > 0n; ) {
+    const lines = await fetchPage(client, { kind: "lines", account, end, from, count }, trying);
+    const rows = lines.map(({ line, before }) => {
+      const row = { line, before, balance };
+      balance -= changeOf(line);
+      return row;
+    });
+    end = lines.at(-1)?.before as LineChain;
+    yield rows;
+  }
+}
+
+function fetchPage(client: Client, request: Request & { kind: "lines" }, trying: Trying): Promise<LinkedLine[]> {
+  return client.nodes.run(async (link, attempt) => {
+    const reply = (await link.replies([request], attempt))[0]?.reply;
+    prove(reply?.kind === "lines", "reply", "the reply holds no lines");
+    return openPage(reply.page, request.end);
+  }, trying);
+}
+
+export interface Statement {
+  readonly account: bigint;
+  /** The one that was asked for, or as much of it as has passed. */
+  readonly period: Period;
+  readonly opening: bigint;
+  readonly closing: bigint;
+  /** The newest first. */
+  readonly rows: readonly StatementRow[];
+}
+
+/** It is whole, or it fails. For more lines than memory holds, use `rowsBefore`. */
+export async function statement(
+  client: Client,
+  account: bigint,
+  { from = 0n, until = MAX_VARINT }: Partial<Period> = {},
+  trying: Trying = {},
+): Promise<Statement> {
+  if (until < from) throw new RangeError("a period cannot end before it begins");
+  const [present] = await client.readNewest([queries.account(account)], trying);
+  if (!present?.value) throw new RangeError("there is no such account");
+  const isOver = present.time >= until;
+  const footing = isOver ? await accountSince(client, account, until, trying) : present.value;
+  const period = { from, until: isOver ? until : present.time < from ? from : present.time + 1n };
+  const rows = [];
+  let [opening, closing] = [footing.balance, footing.balance];
+  for await (const page of rowsBefore(client, account, footing, { from, ...trying })) {
+    for (const row of page) {
+      if (row.line.time < from) return { account, period, opening, closing, rows };
+      opening = beginningOf(row).balance;
+      if (row.line.time < period.until) rows.push(row);
+      else closing = opening;
+    }
+  }
+  return { account, period, opening, closing, rows };
+}
+
+/** Block time never falls, so no block after this one has a line from before that time. */
+function accountSince(client: Client, account: bigint, time: bigint, trying: Trying): Promise<Account> {
+  return client.nodes.run(async (link, attempt) => {
+    const [{ reply, anchor }] = (await link.ask([{ kind: "accountSince", account, time }], attempt)) as [Claim];
+    prove(reply.kind === "value", "reply", "the reply does not answer the question");
+    const old = client.verifier.checkAnswer(queries.account(account), reply.proof, anchor, 0n);
+    prove(old.value && old.time >= time, "position", "the proof is of too early a block");
+    return old.value;
+  }, trying);
+}
+
+/** What a position holds, such as that of a line, with its receipt. */
+export const entryAt = (client: Client, position: bigint, trying: Trying = {}) =>
+  lookUp(client, { kind: "entryAt", position }, ({ receipt }) => receipt.inclusion.position === position, trying);
+
+function lookUp(
+  client: Client,
+  request: Request,
+  isWanted: (entry: AnyEntry) => boolean,
+  trying: Trying,
+): Promise<AnyEntry> {
+  return client.nodes.run(async (link, attempt) => {
+    const [{ reply, anchor }] = (await link.ask([request], attempt)) as [Claim];
+    const { header, certificate } = anchor;
+    prove(reply.kind === "entry" && certificate, "reply", "the reply holds no entry");
+    const entry = entryOf(reply.transaction, { inclusion: reply.inclusion, block: { header, certificate } });
+    client.accept(entry);
+    prove(isWanted(entry), "action", "the entry is not the one that was asked for");
+    return entry;
+  }, trying);
+}
+
+/**
+ * `applied` has the receipt, whose verdict says whether the rules allowed it. An action that is `displaced` by another with its
+ * number, or has `lapsed`, never was applied and never will be. One that is `open` had no position at that time, but may get one.
+ */
+export type Fate =
+  | { readonly kind: "applied"; readonly entry: Entry }
+  | { readonly kind: "displaced"; readonly rival: Entry }
+  | { readonly kind: "lapsed" }
+  | { readonly kind: "open"; readonly time: bigint };
+
+/** What became of an action, however long ago. It does not send the action. */
+export async function fateOf(client: Client, action: Action, trying: Trying = {}): Promise<Fate> {
+  const { signer, number, expiry } = action;
+  const [spent] = await client.readNewest([queries.isSpent(signer, number)], trying);
+  const time = spent?.time ?? 0n;
+  if (!spent?.value) return expiry > 0n && time > expiry ? { kind: "lapsed" } : { kind: "open", time };
+  const hasUsedIt = (entry: AnyEntry) =>
+    "action" in entry && entry.action.signer === signer && entry.action.number === number;
+  const user = (await lookUp(client, { kind: "entryOf", signer, number }, hasUsedIt, trying).catch((error) => {
+    if (error instanceof NoAnswer) return search(client, action, trying);
+    throw error;
+  })) as Entry | undefined;
+  if (!user) return { kind: "lapsed" };
+  return equal(user.receipt.inclusion.actionId, actionId(action))
+    ? { kind: "applied", entry: { action, receipt: user.receipt } }
+    : { kind: "displaced", rival: user };
+}
+
+/** It takes longer than a node's search, but it is complete. */
+async function search(client: Client, { signer, number }: Action, trying: Trying): Promise<AnyEntry | undefined> {
+  const [account] = await client.readNewest([queries.account(signer)], trying);
+  for await (const rows of rowsBefore(client, signer, account?.value as Account, trying)) {
+    const found = rows.find(({ line }) => line.number === number);
+    if (found) return entryAt(client, found.line.position, trying);
+  }
+  return undefined;
+}
