@@ -72,6 +72,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     private final @Nullable EventCreator creator;
 
     private final ArrayDeque<EventRef> unorderedOwn = new ArrayDeque<>();
+    private boolean areOwnEventsLate;
     private long certifiedRound = -1;
     private long coinFlips;
     private long staleEvents;
@@ -126,11 +127,12 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         return creator != null;
     }
 
-    /** Whether this node's events are going out and keeping up with the network. */
+    /** Whether this node's events are going out, keeping up and being ordered. A liar can have them shunned, and must not stop its members by that. */
     boolean isCreating() {
         return isSeated()
                 && guard.isOpen()
                 && guard.signedRound() >= Math.max(0, certifier.certifiedRound())
+                && !areOwnEventsLate
                 && !pacer.sitsOut();
     }
 
@@ -241,7 +243,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         buffer.recover(own);
         long lateRound = graph.decidedRound() - FRESH_ROUNDS - 1;
         unorderedOwn.removeIf(ref -> ref.round() < lateRound - FRESH_ROUNDS - 1);
-        link.sawOwnEvents(!unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound);
+        areOwnEventsLate = !unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound;
+        link.sawOwnEvents(areOwnEventsLate);
         unorderedOwn.addLast(own.ref());
     }
 
