@@ -2,12 +2,14 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import io.netty.channel.Channel;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -114,6 +116,24 @@ public final class Tricks {
             @Override
             public boolean gagsReplica() {
                 return true;
+            }
+        };
+    }
+
+    /** Answers each event by telling everyone that it lacks it, and by giving them false hashes of its parents. */
+    public static Middleman askForRepairs(Insider insider) {
+        return new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                replica.pass(peer, message);
+                if (message instanceof CompactEvent event
+                        && event.ref().round() > 0
+                        && event.ref().creator() == insider.roster().creatorOf(peer)) {
+                    EventRef ref = event.ref();
+                    long[] older = {Slot.pack(ref.creator(), ref.round() - 1, 0)};
+                    insider.sendToAll(new Message.Inventory(event.epoch(), older));
+                    insider.sendToAll(new Message.Parents(ref, Collections.nCopies(event.parentCount(), ref.hash())));
+                }
             }
         };
     }

@@ -51,7 +51,8 @@ record RandomPacing(Dice dice, int nodes, long endMicros) {
         int roundsAhead = dice.oneOf(1, 2, 90);
         boolean toAll = dice.chance(0.5);
         return switch (dice.from(0, 7)) {
-            case 0, 1 ->
+            case 0 -> new SimFault.Lie(gang, "asking for repairs", Tricks::askForRepairs);
+            case 1 ->
                 new SimFault.Lie(
                         gang,
                         "dawdling, " + habit + " by " + delayMillis + " ms",

@@ -57,7 +57,7 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(
                 "RestlessClocks",
-                "dawdling",
+                "dawdling", "repairs",
                 "sprinting",
                 "rounds early",
                 "endorsing only",
