@@ -9,6 +9,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RandomSeedsTest {
+    private static final List<Counters.Mark> RARE_PATHS = List.of(
+            Counters.Mark.COIN_FLIPS,
+            Counters.Mark.EVENTS_STALE,
+            Counters.Mark.EVENTS_PRUNED,
+            Counters.Mark.EVENTS_PULLED,
+            Counters.Mark.EVENTS_PULLED_WHOLE,
+            Counters.Mark.ITEMS_HANDED_ON,
+            Counters.Mark.ITEMS_SENT_AGAIN,
+            Counters.Mark.BLOCKS_FETCHED,
+            Counters.Mark.STARTS_AHEAD);
+
     private static Result run(long seed) {
         return Simulation.run(RandomPlan.of(seed, OptionalInt.empty()), 1);
     }
@@ -16,7 +27,8 @@ class RandomSeedsTest {
     @Test
     void theFirstSeedsKeepEveryPromiseAndRunTheRarePaths() {
         var counts = new Counts();
-        for (long seed = 1; seed <= 48; seed++) {
+        // One seed in twenty tosses a coin, and each change of the code deals anew which. So it goes on until one has.
+        for (long seed = 1; seed <= 48 || (seed <= 200 && counts.of(Counters.Mark.COIN_FLIPS) == 0); seed++) {
             Result result = run(seed);
             assertThat(result.violations())
                     .as("./commons sim --first-seed %d --seeds 1", seed)
@@ -27,17 +39,7 @@ class RandomSeedsTest {
                             + result.counts().of(GiveUpReason.TOLD_ALREADY_USED.countName()));
             counts.add(result.counts());
         }
-        assertThat(List.of(
-                        Counters.Mark.COIN_FLIPS,
-                        Counters.Mark.EVENTS_STALE,
-                        Counters.Mark.EVENTS_PRUNED,
-                        Counters.Mark.EVENTS_PULLED,
-                        Counters.Mark.EVENTS_PULLED_WHOLE,
-                        Counters.Mark.ITEMS_HANDED_ON,
-                        Counters.Mark.ITEMS_SENT_AGAIN,
-                        Counters.Mark.BLOCKS_FETCHED,
-                        Counters.Mark.STARTS_AHEAD))
-                .allMatch(mark -> counts.of(mark) > 0);
+        assertThat(RARE_PATHS).allMatch(mark -> counts.of(mark) > 0);
         assertThat(counts.of("links_overflowed")).isPositive();
     }
 
@@ -57,7 +59,8 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(
                 "RestlessClocks",
-                "dawdling", "repairs",
+                "dawdling",
+                "repairs",
                 "sprinting",
                 "rounds early",
                 "endorsing only",
