@@ -96,3 +96,17 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "Proposal {{ $labels.proposal }} ({{ $labels.change }}) has its approvals. Any operator can carry it out: 'commons roster enact {{ $labels.proposal }}'."
+
+      - alert: CommonsArchiveIsFailing
+        expr: commons_archive_failing == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "An archive does not give what it has attested to. Tell its co-op; if it cannot be mended, replace it with 'commons archive remove' and 'admit'."
+
+      - alert: CommonsArchivesHaveStalled
+        expr: commons_archives_stalled == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Too few archives attest, so nodes drop nothing, and posts will be refused within hours. See 'commons archive show'."

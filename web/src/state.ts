@@ -172,6 +172,7 @@ export const Governance = record({
     required: varint,
     listed: list(record({ account: varint, address: text, attested: Reach, time: varint })),
     released: Reach,
+    waived: Reach,
     tallied: Reach,
   }),
 });

@@ -120,6 +120,7 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
       required: 3n,
       listed: [{ account: 1n, address: "https://archive.example.coop", attested: nothing, time: 0n }],
       released: nothing,
+      waived: nothing,
       tallied: nothing,
     },
   };

@@ -185,7 +185,7 @@ export const records = {
     paymentsBusyUntilMicros: r.varint(),
     archives: {
       required: r.varint(), listed: r.list(() => ({ account: r.varint(), address: r.text(), attested: reach(r), time: r.varint() })),
-      released: reach(r), tallied: reach(r),
+      released: reach(r), waived: reach(r), tallied: reach(r),
     },
   }),
 };

@@ -2,19 +2,87 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.RunningArchive;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "archive", description = "Keep the old history, and as an operator propose who does.")
-final class ArchiveCommands {
+@Command(
+        name = "archive",
+        description = "Keep the network's whole history, until interrupted; or as an operator, propose who does.")
+final class ArchiveCommands implements Task {
     private static final String ACCOUNT = "ACCOUNT";
+    private static final Duration REPORT_PERIOD = Duration.ofMinutes(1);
+
+    @Mixin
+    private Online nodes;
+
+    @Mixin
+    private ArchiveLocation locations;
+
+    @Option(
+            names = "--to",
+            paramLabel = "PLACE",
+            description = "A folder, or s3://bucket/prefix (default: DIR/archive).")
+    private @Nullable String destination;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "PLACE",
+            description = "Another archive's folder, bucket or URL, to copy from before asking nodes.")
+    private @Nullable String seed;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            defaultValue = "127.0.0.1:8800",
+            description = "Where nodes read it (default: ${DEFAULT-VALUE}).")
+    private String listen;
+
+    @Option(
+            names = "--as",
+            paramLabel = "KEY",
+            description = "The key of the account that it attests as, once that is listed.")
+    private @Nullable String attester;
+
+    @Override
+    public void perform() throws IOException, InterruptedException {
+        Home home = nodes.home();
+        Wallet wallet = home.wallet();
+        String place = Objects.requireNonNullElse(
+                destination, wallet.path().resolve("archive").toString());
+        Optional<Archiver.Attester> as = Optional.ofNullable(attester)
+                .map(name -> new Archiver.Attester(
+                        wallet.account(name), wallet.key(name).secret(), Archiver.ATTESTATION_PERIOD, _ -> {}));
+        Optional<ArchiveReader> other = Optional.ofNullable(seed).map(locations::toRead);
+        Wallet.Network network = nodes.network();
+        try (var client = LedgerClient.of(network.id(), network.nodes(), Archiver.PATIENCE);
+                var archive =
+                        RunningArchive.start(locations.toWrite(place), Address.parse(listen), other, client, as)) {
+            home.say("Archiving to " + place + ", and serving it on http://" + listen
+                    + ". Ctrl-C stops it; the same command resumes it.");
+            while (true) {
+                home.say("It holds " + Words.of(archive.archiver().held()) + ".");
+                Thread.sleep(REPORT_PERIOD);
+            }
+        }
+    }
 
     @Command(name = "show", description = "Show the listed archives, and how far each has attested.")
     void show(@Mixin Online online) throws IOException {

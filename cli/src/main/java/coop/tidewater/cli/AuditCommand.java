@@ -1,37 +1,95 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Post;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
         name = "audit",
-        description = "Check a stopped node's history and state: every signature, certificate and root."
-                + " Fails with the first position that differs.")
+        description =
+                "Check a stopped node's history and state, or an archive from the genesis: every signature, certificate and root."
+                        + " Fails with the first position that differs.")
 final class AuditCommand implements Task {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "CONFIG", description = "The node's configuration file.")
-    private Path configFile;
+    @Mixin
+    private Home home;
+
+    @Mixin
+    private ArchiveLocation locations;
+
+    @Parameters(
+            paramLabel = "WHAT",
+            description = "A node's configuration file; or an archive's folder, s3://bucket/prefix or URL.")
+    private String subject;
+
+    @Option(
+            names = "--network",
+            paramLabel = "ID",
+            description = "The archive's network (default: the one that DIR is connected to).")
+    private @Nullable String network;
+
+    @Option(
+            names = "--founding-state",
+            paramLabel = "FOLDER",
+            description = "With it, an archive's blocks are all run again, in a folder under DIR.")
+    private @Nullable Path founding;
 
     @Override
     public void perform() throws IOException {
-        NodeConfig config = NodeConfig.read(configFile);
+        if (subject.contains("://") || Files.isDirectory(Path.of(subject))) {
+            auditArchive();
+        } else {
+            auditNode(NodeConfig.read(Path.of(subject)));
+        }
+    }
+
+    private void auditArchive() throws IOException {
+        Hash id = network == null ? home.wallet().network().id() : Hash.fromHex(network);
+        var audit = new ArchiveAudit(locations.toRead(subject), id);
+        ArchiveAudit.Report report = founding == null ? audit.run(Optional.empty()) : replay(audit, founding);
+        home.say("The archive holds " + report.pages() * Post.PER_PAGE + " posts, as certified, and no erased text.");
+        report(report.blocks());
+    }
+
+    private ArchiveAudit.Report replay(ArchiveAudit audit, Path foundingState) throws IOException {
+        Path folder =
+                Files.createTempDirectory(Files.createDirectories(home.wallet().path()), "audit");
+        try (Ledger founded = Ledger.open(audit.genesis(), Optional.of(foundingState), folder, Cadence.STANDARD, 0)) {
+            return audit.run(Optional.of(founded));
+        } finally {
+            try (Stream<Path> files = Files.walk(folder)) {
+                files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+            }
+        }
+    }
+
+    private void auditNode(NodeConfig config) throws IOException {
         Genesis genesis = config.readGenesis();
         try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
             if (!Files.isDirectory(data.ledger())) {
@@ -57,7 +115,7 @@ final class AuditCommand implements Task {
     private void report(Audit.Report report) {
         PrintWriter out = spec.commandLine().getOut();
         out.printf(
-                "Nothing differs in the state, or in %d blocks with %d actions, up to position %d.%n",
+                "Nothing differs in %d blocks with %d actions, up to position %d.%n",
                 report.blocks(), report.actions(), report.newest().position());
         if (report.replayed() < report.blocks()) {
             out.printf(

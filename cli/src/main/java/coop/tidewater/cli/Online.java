@@ -45,12 +45,16 @@ final class Online {
         return open(patience, true);
     }
 
-    private Session open(Patience patience, boolean mayBeOld) throws IOException {
+    Wallet.Network network() throws IOException {
         Wallet.Network known = home.wallet().network();
-        var network = nodes.isEmpty()
+        return nodes.isEmpty()
                 ? known
                 : new Wallet.Network(known.id(), home.wallet().endpoints(nodes));
-        var session = new Session(home, network, patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+    }
+
+    private Session open(Patience patience, boolean mayBeOld) throws IOException {
+        var session =
+                new Session(home, network(), patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
         if (nodes.isEmpty()) {
             session.client().alsoUse(home.wallet().discovered());
         }

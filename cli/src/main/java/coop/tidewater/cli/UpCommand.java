@@ -6,8 +6,10 @@ import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
+import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,8 +62,23 @@ final class UpCommand implements Task {
             home.say((existing.isPresent() ? "Resuming" : "Starting") + " " + folders.size() + " nodes in "
                     + home.wallet().path() + " ...");
             processes.awaitServing(home.wallet().network());
-            welcome(processes);
-            processes.awaitEnd(home::say);
+            Optional<RunningArchive> archive = startArchive(demo);
+            try {
+                welcome(processes, archive.map(_ -> demo.archiveFolder()));
+                processes.awaitEnd(home::say);
+            } finally {
+                archive.ifPresent(RunningArchive::close);
+            }
+        }
+    }
+
+    /** The network works without it, and only drops nothing. */
+    private Optional<RunningArchive> startArchive(DemoNetwork demo) {
+        try {
+            return demo.startArchive();
+        } catch (IOException | CompletionException e) {
+            home.warn("its archive does not run: " + Words.explain(e));
+            return Optional.empty();
         }
     }
 
@@ -69,7 +87,8 @@ final class UpCommand implements Task {
         if (count < MIN_NODES || count > MAX_NODES) {
             throw new CommandException("--nodes is from " + MIN_NODES + " to " + MAX_NODES);
         }
-        return demo.found(Ports.claim(port, count));
+        Ports ports = Ports.claim(port, count);
+        return demo.found(ports, Optional.of(ports.spare()));
     }
 
     private List<NodeFolder> resume(DemoNetwork demo, Genesis genesis) throws IOException {
@@ -81,13 +100,14 @@ final class UpCommand implements Task {
         return demo.resume(genesis, Ports.claim(port, count));
     }
 
-    private void welcome(NodeProcesses processes) throws IOException {
+    private void welcome(NodeProcesses processes, Optional<Path> archive) throws IOException {
         Wallet wallet = home.wallet();
         home.say("\nNetwork " + wallet.network().id() + " is up.");
         List<Endpoint> addresses = wallet.network().nodes();
         for (int id = 0; id < addresses.size(); id++) {
             home.say("  node " + id + "  http://" + addresses.get(id) + "/  process " + processes.pid(id));
         }
+        archive.ifPresent(folder -> home.say("  archive  " + folder));
         home.say("\nMembers: "
                 + DemoNetwork.MEMBERS.stream()
                         .filter(wallet::hasKey)

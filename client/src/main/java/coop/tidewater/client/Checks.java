@@ -6,12 +6,10 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.roster.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -56,17 +54,20 @@ public final class Checks {
     }
 
     static List<Block> blocks(long fromHeight, Verifier verifier, Response response) {
+        return blocks(
+                fromHeight, verifier, expect(Response.Blocks.class, response).blocks());
+    }
+
+    /** Gives them with certificates that hold, which may be others than were offered. */
+    public static List<Block> blocks(long fromHeight, Verifier verifier, List<Block> offered) {
         var blocks = new ArrayList<Block>();
-        for (Block block : expect(Response.Blocks.class, response).blocks()) {
+        for (Block block : offered) {
             check(block.header().height() == fromHeight + blocks.size(), "the blocks are not those asked for");
             check(block.hasItsBody(), "a block's body is not its own");
             CertifiedHeader certified = verifier.verified(block.certified())
                     .orElseThrow(() -> LedgerException.forged("a block's certificate does not hold"));
             Roster roster = verifier.roster(block.header().epoch()).orElseThrow();
-            for (SignedHeader event : block.forgedEvents()) {
-                Seat forger = roster.seat(event.header().slot().creator());
-                check(event.isSignedBy(forger.nodeKey(), verifier.network()), "a block's evidence is not signed");
-            }
+            check(block.hasSignedEvidence(verifier.network(), roster), "a block's evidence is not signed");
             blocks.add(new Block(certified, block.body()));
         }
         return blocks;

@@ -189,6 +189,18 @@ public final class LedgerClient implements AutoCloseable {
         return attempt(Kind.READ, (node, _, _) -> node.answer(query, position()));
     }
 
+    /** About a megabyte of consecutive blocks, and at least one. */
+    public CompletableFuture<List<Block>> blocks(long fromHeight) {
+        return attempt(
+                Kind.READ,
+                (node, _, _) -> node.blocks(fromHeight).thenApply(blocks -> {
+                    if (blocks.isEmpty()) {
+                        throw new LedgerException(Code.BEHIND, "it has no block " + fromHeight);
+                    }
+                    return blocks;
+                }));
+    }
+
     /** Finds a few more nodes, and uses them. Keep what it gives for {@link #alsoUse}, and look again after a week. */
     public CompletableFuture<List<Discovery.Found>> discover() {
         var discovery = new Discovery(transport, verifier, nodes.getFirst().endpoint());

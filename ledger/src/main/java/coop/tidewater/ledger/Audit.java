@@ -7,11 +7,13 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -27,22 +29,27 @@ public final class Audit {
     public static final class Discrepancy extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        private Discrepancy(String what) {
+        public Discrepancy(String what) {
             super(what);
         }
     }
 
     private final Genesis genesis;
-    private final Ledger kept;
+    private final LongFunction<List<EpochChange>> endOfEpoch;
     private final Optional<Ledger> replica;
     private Roster roster;
     private BlockHeader previous;
     private long blocks;
     private long actions;
 
-    private Audit(Ledger kept, Optional<Ledger> founded) {
-        this.genesis = kept.genesis();
-        this.kept = kept;
+    /**
+     * For blocks from anywhere, which are then given to {@link #check}.
+     *
+     * @param endOfEpoch gives the change that ended an epoch, or none
+     */
+    public Audit(Genesis genesis, LongFunction<List<EpochChange>> endOfEpoch, Optional<Ledger> founded) {
+        this.genesis = genesis;
+        this.endOfEpoch = endOfEpoch;
         this.replica = founded;
         this.roster = genesis.roster();
         this.previous = genesis.header();
@@ -54,19 +61,23 @@ public final class Audit {
      * @throws Discrepancy naming the first position that differs
      */
     public static Report of(Ledger kept, Optional<Ledger> founded) {
-        var audit = new Audit(kept, founded);
+        var audit = new Audit(kept.genesis(), epoch -> kept.epochChanges(epoch, 1), founded);
         kept.vault().store().scan(Table.BLOCK_HEADERS, headers -> {
             for (int i = 0; i < headers.size(); i++) {
-                audit.check(headers.key(i));
+                audit.checkKept(kept, headers.key(i));
             }
         });
-        audit.checkState();
-        long replayed =
-                founded.map(ledger -> ledger.certified().header().height()).orElse(0L);
-        return new Report(audit.blocks, audit.actions, replayed, audit.previous);
+        audit.checkState(kept);
+        return audit.report();
     }
 
-    private void check(long height) {
+    public Report report() {
+        long replayed =
+                replica.map(ledger -> ledger.certified().header().height()).orElse(0L);
+        return new Report(blocks, actions, replayed, previous);
+    }
+
+    private void checkKept(Ledger kept, long height) {
         try {
             kept.vault().history().block(height).ifPresent(block -> check(height, block));
         } catch (MalformedException e) {
@@ -75,7 +86,8 @@ public final class Audit {
         }
     }
 
-    private void check(long height, Block block) {
+    /** In order of height. */
+    public void check(long height, Block block) {
         BlockHeader header = block.header();
         advanceRosterTo(header.epoch());
         if (header.height() != height || !block.certified().holds(genesis.hash(), roster)) {
@@ -98,7 +110,7 @@ public final class Audit {
 
     private void advanceRosterTo(long epoch) {
         while (roster.epoch() < epoch) {
-            roster = kept.epochChanges(roster.epoch(), 1).stream()
+            roster = endOfEpoch.apply(roster.epoch()).stream()
                     .filter(change -> change.follows(genesis.hash(), roster))
                     .findFirst()
                     .orElseThrow(() -> new Discrepancy("the end of epoch " + roster.epoch() + " is not certified"))
@@ -139,7 +151,7 @@ public final class Audit {
     }
 
     /** Opening the ledger has hashed all but the posts. */
-    private void checkState() {
+    private void checkState(Ledger kept) {
         Anchor newest = kept.certified();
         roster = genesis.roster();
         advanceRosterTo(newest.header().epoch());

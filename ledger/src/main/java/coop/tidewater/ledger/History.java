@@ -142,13 +142,15 @@ final class History {
         // Even from memory, the fold is a hash for each action.
         cached(height).ifPresent(receipts -> toll.pay(receipts.size()));
         return header(height - 1)
-                .flatMap(previous -> receipts(height, toll).map(receipts -> {
-                    Hash hash = previous.stateRoot();
-                    for (int i = 0; i < position - previous.position(); i++) {
-                        hash = Merkle.nodeHash(hash, receipts.leaf(i));
-                    }
-                    return hash;
-                }));
+                .flatMap(previous -> receipts(height, toll).map(receipts -> stateHashAt(position, previous, receipts)));
+    }
+
+    static Hash stateHashAt(long position, BlockHeader previous, Receipts block) {
+        Hash hash = previous.stateRoot();
+        for (int i = 0; i < position - previous.position(); i++) {
+            hash = Merkle.nodeHash(hash, block.leaf(i));
+        }
+        return hash;
     }
 
     /** A header that is not kept counts as too early, which is right for every position since the last gap. */

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
@@ -460,6 +461,41 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
         long highest =
                 vault.lines().heightAbove(position).orElse(certified().header().height());
         return reading(() -> vault.history().blockAt(position, highest));
+    }
+
+    // These three turn to the archives for what is released and not kept, and throw ArchivedException if none gives it.
+
+    public List<Block> blocks(long fromHeight, long maxBytes, ArchiveSource archives) {
+        List<Block> kept = blocks(fromHeight, maxBytes);
+        return kept.isEmpty() ? oldHistory(archives).blocks(Math.max(1, fromHeight), maxBytes) : kept;
+    }
+
+    public Optional<Block> blockAt(long position, ArchiveSource archives) {
+        return blockAt(position)
+                .or(() -> isCertified(position) ? oldHistory(archives).blockAt(position) : Optional.empty());
+    }
+
+    public Optional<Hash> stateHashAt(long position, Toll toll, ArchiveSource archives) {
+        return stateHashAt(position, toll)
+                .or(() -> isCertified(position) ? oldHistory(archives).stateHashAt(position, toll) : Optional.empty());
+    }
+
+    /** Throws unless the archive truly holds that block. */
+    public void checkBlockIn(ArchiveReader archive, long height) {
+        oldHistory(ArchiveSource.NONE).read(archive, height, 0);
+    }
+
+    /** Throws unless the archive truly holds that full page of posts. */
+    public void checkPageIn(ArchiveReader archive, long page) {
+        books().state().checkPageIn(archive, Math.toIntExact(page));
+    }
+
+    private boolean isCertified(long position) {
+        return position >= 1 && position <= certified().header().position();
+    }
+
+    private OldHistory oldHistory(ArchiveSource archives) {
+        return new OldHistory(genesis, vault.history(), governance().archives(), archives);
     }
 
     @Override

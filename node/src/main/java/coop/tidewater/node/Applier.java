@@ -79,6 +79,7 @@ final class Applier {
             receipts.accept(ledger.certify(certified));
             signatures.forgetBelow(certified.header().nextEpoch(), floorAfter(certified.header()));
             trimLog();
+            restorer.reportShortfall();
         }
     }
 

@@ -9,6 +9,8 @@ import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.archive.ArchiveWatch;
+import coop.tidewater.node.archive.HttpArchive;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
@@ -159,6 +161,7 @@ public final class Node implements AutoCloseable {
         metrics.watchHealth(host, ledger, config.dataFolder());
         metrics.watch(effects, replica.counters(), ledger);
         metrics.watch(spotChecker);
+        keep(new ArchiveWatch(ledger, HttpArchive::new, new SecureRandom()).start(registry));
         mesh.start();
         loop.start(replica, mesh::flush);
     }

@@ -73,7 +73,7 @@ public final class Restorer {
         }
     }
 
-    /** To be called once at the start, for the posts that were still lacking when the node stopped. */
+    /** To be called at the start, and after a block is certified: if it was a peer's, its posts' bodies are lacking from then on. */
     public void reportShortfall() {
         Shortfall shortfall = ledger.takeShortfall();
         if (shortfall.isNews()) {

@@ -2,7 +2,12 @@ package coop.tidewater.cli.demo;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Founding;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.node.archive.RunningArchive;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
@@ -10,11 +15,14 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +40,12 @@ public final class DemoNetwork {
 
     private static final long FOUNDING_CREDITS = 1000;
     private static final int COOP = 0;
+
+    /** Seldom, so that the positions which a visitor sees are those of their own actions. */
+    private static final Duration ATTESTATION_PERIOD = Duration.ofMinutes(10);
+
+    /** The name of its key, and of its folder. */
+    private static final String ARCHIVE = "archive";
 
     private final Wallet wallet;
     private final NetworkFolder folder;
@@ -58,6 +72,11 @@ public final class DemoNetwork {
     }
 
     public List<NodeFolder> found(Ports ports) throws IOException {
+        return found(ports, Optional.empty());
+    }
+
+    /** @param archive the address of its one archive, which is then enough */
+    public List<NodeFolder> found(Ports ports, Optional<Address> archive) throws IOException {
         List<NodeKeys> keys =
                 Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
         var seats = new ArrayList<Seat>();
@@ -65,7 +84,7 @@ public final class DemoNetwork {
             PublicKey operator = wallet.newKey("operator" + id).secret().publicKey();
             seats.add(keys.get(id).seat(id, operator, ports.peers().get(id)));
         }
-        Genesis genesis = foundState(new Roster(0, seats));
+        Genesis genesis = foundState(new Roster(0, seats), archive);
         var nodes = new ArrayList<NodeFolder>();
         for (int id = 0; id < ports.count(); id++) {
             nodes.add(folder.found(
@@ -86,7 +105,7 @@ public final class DemoNetwork {
                 "clock-offset-millis", String.valueOf(clockOffset.toMillis()));
     }
 
-    private Genesis foundState(Roster roster) throws IOException {
+    private Genesis foundState(Roster roster, Optional<Address> archive) throws IOException {
         try (Founding founding = Founding.inFolder(folder.foundingState(), System.currentTimeMillis())) {
             long square = founding.addSpace("Town square", true);
             for (String name : MEMBERS) {
@@ -99,8 +118,40 @@ public final class DemoNetwork {
                 founding.grant(account, square, steward ? Role.ADMIN : Role.MEMBER);
                 wallet.link(key, account);
             }
+            if (archive.isPresent()) {
+                Wallet.Key key = wallet.newKey(ARCHIVE);
+                long account = founding.addAccount(Account.member(key.secret().publicKey(), COOP, 0));
+                wallet.link(key, account);
+                founding.setArchives(
+                        Archives.NONE.requiring(1).with(new Archives.Archive(account, "http://" + archive.get())));
+            }
             return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
         }
+    }
+
+    public Path archiveFolder() {
+        return wallet.path().resolve(ARCHIVE);
+    }
+
+    /** At the address that the ledger lists for it. Empty if the operators have struck it off. */
+    public Optional<RunningArchive> startArchive() throws IOException {
+        Wallet.Network network = wallet.network();
+        var client = LedgerClient.of(network.id(), network.nodes(), Archiver.PATIENCE);
+        long account = wallet.account(ARCHIVE);
+        Optional<Archives.Archive> listed = client.readNewest(new Query.OfGovernance())
+                .join()
+                .value()
+                .orElseThrow()
+                .archives()
+                .signingAs(account);
+        if (listed.isEmpty()) {
+            client.close();
+            return Optional.empty();
+        }
+        var attester = new Archiver.Attester(account, wallet.key(ARCHIVE).secret(), ATTESTATION_PERIOD, _ -> {});
+        Address listen = Address.parse(URI.create(listed.get().address()).getAuthority());
+        return Optional.of(RunningArchive.start(
+                new FolderStore(archiveFolder()), listen, Optional.empty(), client, Optional.of(attester)));
     }
 
     /** The roster's addresses are fixed, so where a port has changed the nodes are told of a detour. */

@@ -37,6 +37,15 @@ public record Ports(List<Address> api, List<Address> peers) {
         return new Ports(api, peers);
     }
 
+    /** One more that is free, beyond the peers'. */
+    public Address spare() {
+        return Address.loopback(
+                IntStream.iterate(peers.stream().mapToInt(Address::port).max().orElseThrow() + 1, port -> port + 1)
+                        .filter(port -> whyNotFree(port).isEmpty())
+                        .findFirst()
+                        .orElseThrow());
+    }
+
     private static Optional<String> whyNotFree(int port) {
         try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return Optional.empty();

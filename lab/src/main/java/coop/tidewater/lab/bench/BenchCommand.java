@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -69,7 +70,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--logs", paramLabel = "DIR", description = "Keeps the nodes' logs there.")
     private @Nullable Path logs;
 
-    @Option(names = "--keep-mb", paramLabel = "M", description = "Not supported yet: nodes have no archives.")
+    @Option(
+            names = "--keep-mb",
+            paramLabel = "M",
+            description = "Runs three archives, and has nodes keep M MB each of blocks, posts and lines.")
     private @Nullable Integer keptMegabytes;
 
     private final Findings findings = new Findings();
@@ -91,7 +95,12 @@ public final class BenchCommand implements Callable<Integer> {
                             plan.workload().members(),
                             plan.workload().spaces(),
                             plan.workload().stateGigabytes()));
-            Genesis genesis = network.found(nodeOptions, cores, crowding, this::crashed);
+            Genesis genesis = network.found(
+                    nodeOptions,
+                    cores,
+                    crowding,
+                    keptMegabytes == null ? OptionalInt.empty() : OptionalInt.of(keptMegabytes),
+                    this::crashed);
             try {
                 output.progress("starting " + plan.nodes() + " nodes");
                 network.start();
@@ -101,6 +110,7 @@ public final class BenchCommand implements Callable<Integer> {
                 tellOfLogs(network);
             }
             options.put("wan", wide);
+            options.put("keep_mb", keptMegabytes);
             options.put("node_cores", nodeCores);
             options.put("real_nodes", processes);
             network.played().ifPresent(played -> {
@@ -120,7 +130,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private List<ShareRecord> run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
-            throws InterruptedException, ExecutionException {
+            throws IOException, InterruptedException, ExecutionException {
         Function<Share, ClientMachine> connect = share -> new ClientMachine(
                 plan,
                 share,
@@ -140,6 +150,15 @@ public final class BenchCommand implements Callable<Integer> {
                     throw new IllegalStateException("nodes " + unready + " did not start to serve");
                 }
             }
+            if (network.archives().isPresent()) {
+                network.archives()
+                        .get()
+                        .start(
+                                genesis.hash(),
+                                network.endpoints().stream()
+                                        .map(NodeAccess::forClients)
+                                        .toList());
+            }
             RunClock clock = RunClock.startingAt(Instant.now().plus(countdown));
             hasAbuseBegun = () -> clock.seconds() >= plan.workload().abuseSeconds();
             Timeline timeline = Timeline.of(plan);
@@ -150,6 +169,10 @@ public final class BenchCommand implements Callable<Integer> {
                 List<Performance> performances = clients.each((machine, _) -> machine.drive(clock));
                 Saboteur.Deeds deeds = faults.get();
                 deeds.operatorsReceipts().forEach(clients.all().getFirst()::alsoHold);
+                network.archives().ifPresent(archives -> {
+                    archives.stopFollowing().forEach(clients.all().getFirst()::alsoExpect);
+                    output.progress("the archives hold " + archives.held());
+                });
                 List<Outage> outages = timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0);
                 return clients.each((machine, share) -> machine.check(performances.get(share), outages));
             } finally {
@@ -159,8 +182,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void requireSupported(BenchPlan plan) {
-        if (keptMegabytes != null) {
-            throw new WorkloadException("--keep-mb is not supported yet: nodes have no archives");
+        if (keptMegabytes != null && (keptMegabytes < 0 || realNodes != null)) {
+            throw new WorkloadException("--keep-mb takes a size of 0 or more, and real nodes only");
         }
         if (realNodes != null && (realNodes != 1 || plan.nodes() < PlayedNodes.MIN_ROSTER_SIZE)) {
             throw new WorkloadException(

@@ -155,6 +155,11 @@ final class ClientMachine implements AutoCloseable {
         history.receipted(entry, Placement.of(receipt.position(), receipt.outcome()), Double.NaN);
     }
 
+    /** Adds an action that another client sent, and that the final order may or may not have. */
+    void alsoExpect(Hash actionId) {
+        history.sent(actionId, ClientHistory.Nature.MUST_SUCCEED, Double.NaN);
+    }
+
     ShareRecord check(Performance performance, List<Outage> outages) throws InterruptedException {
         List<Integer> firstEntries = new ArrayList<>();
         for (List<Harm> ofOneAbuser : harms) {

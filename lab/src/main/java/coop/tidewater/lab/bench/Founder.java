@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,10 @@ final class Founder {
     }
 
     Genesis found(Path foundingState, List<Address> peerAddresses) throws IOException {
+        return found(foundingState, peerAddresses, _ -> {});
+    }
+
+    Genesis found(Path foundingState, List<Address> peerAddresses, Consumer<Founding> addMore) throws IOException {
         cast.deriveKeys(Share.WHOLE);
         try (Founding founding = Founding.inFolder(foundingState, FOUNDING_MILLIS)) {
             IntFunction<PublicKey> keys = account -> cast.key(account).publicKey();
@@ -57,6 +62,7 @@ final class Founder {
             } else {
                 CastFounding.add(cast, founding, keys);
             }
+            addMore.accept(founding);
             addOldPosts(founding);
             return founding.finish(plan.networkName(), roster(peerAddresses), Genesis.Discipline.STANDARD);
         }

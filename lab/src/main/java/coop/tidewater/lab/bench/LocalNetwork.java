@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -38,6 +39,7 @@ final class LocalNetwork implements AutoCloseable {
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<NodeAccess> endpoints = new ArrayList<>();
     private final Thread onInterrupt = new Thread(this::stop, "stop nodes");
+    private volatile Optional<LocalArchives> archives = Optional.empty();
     private Optional<PlayedNodes> played = Optional.empty();
 
     /** @param realNodes all of them, or 1 if the others are {@link PlayedNodes} */
@@ -53,17 +55,25 @@ final class LocalNetwork implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 
-    Genesis found(NodeOptions options, Cores cores, Crowding crowding, Consumer<String> onCrash)
+    Genesis found(
+            NodeOptions options, Cores cores, Crowding crowding, OptionalInt keptMegabytes, Consumer<String> onCrash)
             throws IOException, InterruptedException {
         // First, because it may turn out to be impossible here.
         boolean losesPower =
                 plan.workload().faults().stream().anyMatch(fault -> fault.effect() instanceof Fault.PowerLoss);
         Path shim = losesPower ? VolatileDisk.buildShim(scratch.path()) : null;
-        List<Address> ports = LoopbackPorts.free(2 * plan.nodes());
+        List<Address> ports = LoopbackPorts.free(2 * plan.nodes() + LocalArchives.COUNT);
+        if (keptMegabytes.isPresent()) {
+            archives =
+                    Optional.of(new LocalArchives(plan, scratch.path(), ports.subList(2 * plan.nodes(), ports.size())));
+        }
         List<Address> peerAddresses = ports.subList(0, plan.nodes());
         NetworkFolder folder = new NetworkFolder(scratch.path());
         Founder founder = new Founder(plan);
-        Genesis genesis = founder.found(folder.foundingState(), peerAddresses);
+        Genesis genesis = founder.found(
+                folder.foundingState(),
+                peerAddresses,
+                founding -> archives.ifPresent(listed -> listed.addTo(founding)));
         Optional<SSLContext> tls = plan.newTls();
         List<NodeConfig> toPlay = new ArrayList<>();
         for (int node = 0; node < plan.nodes(); node++) {
@@ -72,6 +82,7 @@ final class LocalNetwork implements AutoCloseable {
             if (tls.isPresent() && node < realNodes) {
                 settings.putAll(BenchTls.issueInto(scratch.path()));
             }
+            keptMegabytes.ifPresent(megabytes -> settings.put("history", megabytes + " MB"));
             settings.putAll(options.settings(crowding));
             NodeFolder home = folder.found(genesis, node, founder.keysOf(node), api, peerAddresses.get(node), settings);
             if (node >= realNodes) {
@@ -106,6 +117,10 @@ final class LocalNetwork implements AutoCloseable {
             node.start();
         }
         played.ifPresent(PlayedNodes::start);
+    }
+
+    Optional<LocalArchives> archives() {
+        return archives;
     }
 
     Optional<PlayedNodes> played() {
@@ -153,6 +168,7 @@ final class LocalNetwork implements AutoCloseable {
     }
 
     private void stop() {
+        archives.ifPresent(LocalArchives::close);
         nodes.parallelStream().forEach(LocalNode::retire);
         scratch.close();
     }

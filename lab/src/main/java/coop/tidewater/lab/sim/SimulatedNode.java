@@ -338,6 +338,7 @@ final class SimulatedNode implements Effects, Port.Listener {
             api.review();
             BlockHeader durable = ledger.durable();
             machine.log().trim(durable.nextEpoch(), durable.nextRound() - 1 - depth);
+            restorer.reportShortfall();
         });
     }
 

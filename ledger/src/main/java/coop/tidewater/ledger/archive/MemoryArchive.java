@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** An archive in memory, for simulations and tests. */
 public final class MemoryArchive implements ArchiveStore {
@@ -20,6 +22,13 @@ public final class MemoryArchive implements ArchiveStore {
     @Override
     public synchronized void put(String name, byte[] bytes) {
         objects.put(name, bytes);
+    }
+
+    @Override
+    public synchronized OptionalLong size(String name) {
+        return Stream.ofNullable(objects.get(name))
+                .mapToLong(bytes -> bytes.length)
+                .findFirst();
     }
 
     @Override

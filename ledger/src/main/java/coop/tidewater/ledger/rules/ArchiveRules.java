@@ -65,7 +65,7 @@ final class ArchiveRules {
 
     void releaseAll() {
         changeEachCoop(_ -> Unarchived.NONE);
-        set(archives().releasing(now()).talliedAt(now()));
+        set(archives().waiving(now()));
     }
 
     private void set(Archives changed) {

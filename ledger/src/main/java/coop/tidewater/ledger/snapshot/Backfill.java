@@ -54,10 +54,13 @@ public final class Backfill {
         int next = Integer.MAX_VALUE;
         while (asked.size() < MAX_PAGES_ASKED) {
             Optional<Integer> sought = missing.takeSought();
-            int page = sought.isPresent() ? sought.get() : (next = missing.atOrBelow(next - 1));
-            if (sought.isEmpty() && page < firstPage) {
-                break;
+            if (sought.isEmpty()) {
+                next = missing.atOrBelow(next - 1);
+                if (next < firstPage) {
+                    break;
+                }
             }
+            int page = sought.orElse(next);
             if (page >= firstPage && missing.contains(page) && !asked.containsKey(page)) {
                 pieces.add(asked.computeIfAbsent(page, this::idOf));
             }

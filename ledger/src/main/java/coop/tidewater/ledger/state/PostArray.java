@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -47,7 +48,7 @@ public final class PostArray implements Records.Posts {
     private final TrailingTree pageTree = new TrailingTree();
     private final Map<Long, byte[]> unsavedPages = new HashMap<>();
     private final Deque<Changes> uncertifiedNewestFirst = new ArrayDeque<>();
-    private final SortedMap<Long, Post> addedPosts = new TreeMap<>();
+    private final NavigableMap<Long, Post> addedPosts = new TreeMap<>();
     private final SortedMap<Long, byte[]> addedBodies = new TreeMap<>();
     private final SortedMap<Long, byte[]> erasedBodies = new TreeMap<>();
     private final MissingPages missing;
@@ -153,7 +154,7 @@ public final class PostArray implements Records.Posts {
         var roots = new Run.Builder(Table.POST_PAGE_ROOTS);
         while (!addedPosts.isEmpty()) {
             long number = PostPage.numberOf(addedPosts.firstKey());
-            SortedMap<Long, Post> onPage = addedPosts.headMap((number + 1) * PostPage.POSTS);
+            NavigableMap<Long, Post> onPage = addedPosts.headMap((number + 1) * PostPage.POSTS, false);
             PostPage page = sealedPage(number).with(onPage);
             pages.add(number, page::encode);
             roots.add(number, page.root()::encode);

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,13 +65,8 @@ final class PostReader {
 
     Optional<Found> fullPage(PageLookup lookup, ArchiveSource archives) {
         if (lookup.holding() == Holding.ARCHIVED) {
-            return Optional.of(archives.fromAny("page " + lookup.page() + " of the posts", archive -> {
-                Archived found = fetch(lookup, archive);
-                var page = new WholePage(found.page.posts().stream()
-                        .map(whole -> checked(whole, lookup))
-                        .toList());
-                return new Found(new StateProof.Leaf(new byte[0], found.path), page.bytes());
-            }));
+            return Optional.of(archives.fromAny(
+                    "page " + lookup.page() + " of the posts", archive -> archivedPage(lookup, archive)));
         }
         return orMissed(
                 lookup.firstPost(),
@@ -78,6 +74,13 @@ final class PostReader {
                 beginning(lookup, Post.PER_PAGE, lookup.root())
                         .filter(page -> hasEveryBody(page, lookup))
                         .map(page -> new Found(new StateProof.Leaf(new byte[0], lookup.path()), page.bytes())));
+    }
+
+    Found archivedPage(PageLookup lookup, ArchiveReader archive) {
+        Archived found = fetch(lookup, archive);
+        var page = new WholePage(
+                found.page.posts().stream().map(whole -> checked(whole, lookup)).toList());
+        return new Found(new StateProof.Leaf(new byte[0], found.path), page.bytes());
     }
 
     static boolean hasEveryBody(WholePage page, PageLookup lookup) {
@@ -89,15 +92,19 @@ final class PostReader {
     Optional<WholePage> beginning(PageLookup lookup, int count, Hash root) {
         return records(lookup)
                 .filter(page -> count > 0 && count <= page.size())
-                .map(page -> LongStream.range(lookup.firstPost(), lookup.firstPost() + count)
-                        .mapToObj(number -> {
-                            Post post = page.get(number);
-                            return new WholePost(
-                                    number, post, bodyOf(number, post, lookup).orElse(new byte[0]));
-                        })
-                        .toList())
-                .map(WholePage::new)
-                .filter(page -> page.tree().root().equals(root));
+                .map(page -> LongStream.range(0, count).mapToObj(page::get).toList())
+                // Before any body is read, so that a peer who asks with a wrong root costs little.
+                .filter(posts -> MerkleTree.of(
+                                posts.stream().map(Post::leafHash).toList())
+                        .root()
+                        .equals(root))
+                .map(posts -> new WholePage(IntStream.range(0, count)
+                        .mapToObj(place -> withBody(lookup.firstPost() + place, posts.get(place), lookup))
+                        .toList()));
+    }
+
+    private WholePost withBody(long number, Post post, PageLookup lookup) {
+        return new WholePost(number, post, bodyOf(number, post, lookup).orElse(new byte[0]));
     }
 
     private Optional<Found> orMissed(long post, PageLookup lookup, Optional<Found> found) {

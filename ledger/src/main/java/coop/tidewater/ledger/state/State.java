@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.rules.Charge;
@@ -317,6 +318,11 @@ public final class State implements Records {
                 .flatMap(lookup -> postReader.beginning(lookup, count, root));
     }
 
+    /** Throws unless the archive holds that full page, whether this node does or not. */
+    public void checkPageIn(ArchiveReader archive, int page) {
+        postReader.archivedPage(reading(() -> lookUp(page)), archive);
+    }
+
     /** Hashes every post that is held, and gives the first of a page that is wrong. Only the writer may call it. */
     public OptionalLong firstWrongPost() {
         return IntStream.range(
@@ -380,6 +386,7 @@ public final class State implements Records {
             case Query.OfAccount(long account) -> begin(accounts.prove(account), Post.NONE);
             case Query.OfSpace(long space) -> begin(spaces.prove(space), Post.NONE);
             case Query.OfGovernance() -> begin(governanceArray.prove(0), Post.NONE);
+            case Query.OfErasures(long number) -> begin(erasures.prove(number), Post.NONE);
             case Query.OfCoop(long coop) -> begin(coops.prove(coop), Post.NONE);
             case Query.OfNumber(long account, long number) -> begin(proveNumber(account, number), Post.NONE);
             case Query.OfRun(long payer, String name) -> begin(proveRun(payer, name), Post.NONE);

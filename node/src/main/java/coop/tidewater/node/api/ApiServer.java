@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
 import coop.tidewater.node.Niceness;
+import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.net.Gathering;
 import io.netty.bootstrap.ServerBootstrap;
@@ -53,6 +54,10 @@ import java.util.function.ToLongFunction;
 public final class ApiServer implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
     private static final int READER_THREADS = 4;
+
+    /** They mostly wait, and what they hash gives way to the rest of the node. */
+    private static final int ARCHIVE_THREADS = 8;
+
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
     private static final Duration GATHERING_PERIOD = Duration.ofMillis(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -82,6 +87,8 @@ public final class ApiServer implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("api-desk", true));
     private final ExecutorService readers =
             Executors.newFixedThreadPool(READER_THREADS, new DefaultThreadFactory("api-reader", true));
+    private final ExecutorService archiveReaders = Executors.newFixedThreadPool(
+            ARCHIVE_THREADS, Niceness.humbly(new DefaultThreadFactory("api-archives", true)));
     private final ExecutorService explorer =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("api-explorer", true));
     private final ExecutorService handshakers = Executors.newFixedThreadPool(
@@ -126,11 +133,9 @@ public final class ApiServer implements AutoCloseable {
         var downloadTurns = new FairScheduler(loop, explorer, 1).rationedTo(DOWNLOADS_SHARE);
         this.readTurns = new FairScheduler(loop, readers, 2 * READER_THREADS);
         this.handshakeTurns = new FairScheduler(loop, handshakers, HANDSHAKE_SLOTS);
+        var archiveTurns = new FairScheduler(loop, archiveReaders, ARCHIVE_THREADS);
+        var archives = new ListedArchives(ledger);
         this.gallery = new ExplorerApi(ledger, host, downloadTurns, metrics);
-        ToLongFunction<List<Ticket>> read = turn -> {
-            reads.serve(turn);
-            return 0;
-        };
         this.services = new Caller.Services(
                 host,
                 metrics,
@@ -141,12 +146,20 @@ public final class ApiServer implements AutoCloseable {
                 reads::serve,
                 new Lane.Destination(
                         actionTurns, ACTIONS_PER_TURN, new ActionValidator(ledger, host, reads, desk)::serve),
-                new Lane.Destination(readTurns, READS_PER_TURN, read),
-                new Lane.Destination(downloadTurns, 1, read));
+                new Lane.Destination(readTurns, READS_PER_TURN, servedBy(reads)),
+                new Lane.Destination(downloadTurns, 1, servedBy(reads)),
+                new Lane.Destination(archiveTurns, 1, servedBy(reads.with(archives))));
         this.listener = listen(address);
         long intervalMillis = REVIEW_INTERVAL.toMillis();
         deskThread.scheduleWithFixedDelay(
                 () -> logFailure(this::review), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private static ToLongFunction<List<Ticket>> servedBy(Reads reads) {
+        return turn -> {
+            reads.serve(turn);
+            return 0;
+        };
     }
 
     /** @throws IOException if the address cannot be listened on */
@@ -268,6 +281,8 @@ public final class ApiServer implements AutoCloseable {
         io.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).syncUninterruptibly();
         deskThread.close();
         readers.close();
+        archiveReaders.shutdownNow();
+        archiveReaders.close();
         explorer.close();
         handshakers.close();
     }

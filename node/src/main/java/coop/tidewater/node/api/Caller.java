@@ -63,7 +63,8 @@ final class Caller extends ChannelInboundHandlerAdapter {
             Consumer<List<Ticket>> quickReads,
             Lane.Destination actions,
             Lane.Destination reads,
-            Lane.Destination downloads) {}
+            Lane.Destination downloads,
+            Lane.Destination archived) {}
 
     /** @param response null for an acknowledgement */
     private record Answered(Ticket ticket, @Nullable Response response) {}
@@ -78,6 +79,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
     private final Lane repeats;
     private final Lane reads;
     private final Lane downloads;
+    private final Lane archived;
     private final Queue<Batch> batches = new ArrayDeque<>(1);
     private final Queue<Answered> answered = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakePending = new AtomicBoolean();
@@ -112,6 +114,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
         this.repeats = new Lane(source, source::pathOfRepeats, services.actions(), this::writeAnswers);
         this.reads = new Lane(source, source::path, services.reads(), this::writeAnswers);
         this.downloads = new Lane(source, source::path, services.downloads(), this::writeAnswers);
+        this.archived = new Lane(source, source::path, services.archived(), this::writeAnswers);
         channel.closeFuture().addListener(_ -> close());
     }
 
@@ -274,6 +277,14 @@ final class Caller extends ChannelInboundHandlerAdapter {
         });
     }
 
+    /** Any thread may call this. */
+    void readFromArchives(Ticket ticket) {
+        FairScheduler.post(channel.eventLoop(), () -> {
+            archived.add(ticket);
+            update();
+        });
+    }
+
     // Answers
 
     /** Any thread may call this. */
@@ -362,6 +373,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
             repeats.askForTurn();
             reads.askForTurn();
             downloads.askForTurn();
+            archived.askForTurn();
         }
         if (!hasTurn && canProceed()) {
             hasTurn = true;
@@ -405,7 +417,7 @@ final class Caller extends ChannelInboundHandlerAdapter {
             isClosed = true;
             services.limiter().closed(this);
             source.cancelJobs();
-            List.of(actions, repeats, reads, downloads).forEach(Lane::clear);
+            List.of(actions, repeats, reads, downloads, archived).forEach(Lane::clear);
             batches.clear();
             answered.clear();
             responder = null;

@@ -30,13 +30,30 @@ final class Reads {
     private final HeldReads held;
     private final LongSupplier pendingActions;
     private final OldBlocks oldBlocks;
+    private final ArchiveSource archives;
 
     Reads(Ledger ledger, Host host, HeldReads held, LongSupplier pendingActions, OldBlocks oldBlocks) {
+        this(ledger, host, held, pendingActions, oldBlocks, ArchiveSource.NONE);
+    }
+
+    private Reads(
+            Ledger ledger,
+            Host host,
+            HeldReads held,
+            LongSupplier pendingActions,
+            OldBlocks oldBlocks,
+            ArchiveSource archives) {
+        this.archives = archives;
         this.oldBlocks = oldBlocks;
         this.ledger = ledger;
         this.host = host;
         this.held = held;
         this.pendingActions = pendingActions;
+    }
+
+    /** For threads that may wait for an archive. The others pass it what they cannot answer without one. */
+    Reads with(ArchiveSource source) {
+        return new Reads(ledger, host, held, pendingActions, oldBlocks, source);
     }
 
     void serve(List<Ticket> turn) {
@@ -50,26 +67,37 @@ final class Reads {
             } else if (HeldReads.positionNeeded(ticket) > position) {
                 held.hold(ticket);
             } else {
-                ticket.answer(answer(ticket.request()));
+                answerOrPassOn(ticket, answer(ticket.request()));
             }
+        }
+    }
+
+    private void answerOrPassOn(Ticket ticket, Response response) {
+        if (response instanceof Problem problem
+                && problem.code() == Code.ARCHIVED
+                && archives.equals(ArchiveSource.NONE)) {
+            ticket.readFromArchives();
+        } else {
+            ticket.answer(response);
         }
     }
 
     Response answer(Request request) {
         try {
             return switch (request) {
-                case Request.Read read -> new Response.Value(ledger.read(read.query()));
+                case Request.Read read -> new Response.Value(ledger.read(read.query(), archives));
                 case Request.FetchReceipt fetch ->
                     receipt(fetch.actionId())
                             .orElseGet(() -> notFound(
                                     "receipt for that action; it may still be applied, or have been long ago"));
                 case Request.StateHashAt at ->
-                    ledger.stateHashAt(at.position(), oldBlocks)
+                    ledger.stateHashAt(at.position(), oldBlocks, archives)
                             .<Response>map(Response.StateHash::new)
-                            .orElseGet(() -> notFound("block with position " + at.position() + " any more"));
+                            .orElseGet(() -> notFound("block with position " + at.position()
+                                    + ", since a snapshot took it past; ask another"));
                 case Request.Blocks blocks ->
-                    new Response.Blocks(ledger.blocks(blocks.fromHeight(), Limits.BLOCKS_ANSWER_BYTES));
-                case Request.Lookup lookup -> new Lookups(ledger, ArchiveSource.NONE).answer(lookup);
+                    new Response.Blocks(ledger.blocks(blocks.fromHeight(), Limits.BLOCKS_ANSWER_BYTES, archives));
+                case Request.Lookup lookup -> new Lookups(ledger, archives).answer(lookup);
                 case Request.Status _ -> status();
                 case Request.Submit _ -> throw new IllegalArgumentException("an action is not a read");
             };

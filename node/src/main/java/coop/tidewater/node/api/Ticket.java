@@ -22,6 +22,11 @@ record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
         caller.readAgain(this);
     }
 
+    /** The same, on a thread that may wait for an archive. */
+    void readFromArchives() {
+        caller.readFromArchives(this);
+    }
+
     void answer(Response response) {
         caller.answer(this, response);
     }

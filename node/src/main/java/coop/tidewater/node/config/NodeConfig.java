@@ -28,7 +28,7 @@ import java.util.TreeMap;
  * @param dialFrom the local address of outgoing connections
  * @param detours addresses at which to dial certain peers, by id, instead of those in the roster
  * @param clockOffsetMillis is added to the system's clock
- * @param historyBytes how much of the newest blocks is kept
+ * @param historyBytes how much is kept of the newest blocks, and of posts and lines, once the archives hold them
  * @param snapshotBlocks the most blocks between two snapshots; the same on every node
  */
 public record NodeConfig(

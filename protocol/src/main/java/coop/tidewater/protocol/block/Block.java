@@ -1,7 +1,9 @@
 package coop.tidewater.protocol.block;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -22,6 +24,18 @@ public record Block(CertifiedHeader certified, byte[] body) {
         } catch (MalformedException notABody) {
             return false;
         }
+    }
+
+    /** Whether all of it is as that roster certified it. */
+    public boolean holds(Hash network, Roster roster) {
+        return hasItsBody() && certified.holds(network, roster) && hasSignedEvidence(network, roster);
+    }
+
+    /** For a block that has its body. */
+    public boolean hasSignedEvidence(Hash network, Roster roster) {
+        return forgedEvents().stream()
+                .allMatch(event -> event.isSignedBy(
+                        roster.seat(event.header().slot().creator()).nodeKey(), network));
     }
 
     /** The signatures in its body that the certificate does not cover: see {@link BlockBody#hashOf}. */

@@ -87,9 +87,12 @@ final class ProofReader {
         return Optional.of(page);
     }
 
+    Optional<Erasures> erasures(long number) {
+        return next(proof.summary().erasures(), number, Erasures::decode);
+    }
+
     private Erasures erasuresFor(long post) {
-        return next(proof.summary().erasures(), Erasures.numberFor(post), Erasures::decode)
-                .orElse(Erasures.NONE);
+        return erasures(Erasures.numberFor(post)).orElse(Erasures.NONE);
     }
 
     void finish() {

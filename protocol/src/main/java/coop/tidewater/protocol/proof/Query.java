@@ -4,6 +4,7 @@ import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Post;
@@ -38,6 +39,7 @@ public sealed interface Query<T> {
             case 8 -> new OfCoop(in.varint());
             case 9 -> new OfNumber(in.varint(), in.varint());
             case 20 -> new OfPage(in.varint());
+            case 21 -> new OfErasures(in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
         };
     }
@@ -95,6 +97,18 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(20).varint(page);
+        }
+    }
+
+    record OfErasures(long number) implements Query<Erasures> {
+        @Override
+        public Optional<Erasures> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.erasures(number));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(21).varint(number);
         }
     }
 

@@ -18,10 +18,11 @@ import java.util.stream.Stream;
  *
  * @param required how many of the listed archives must hold a thing before it is released
  * @param released what nodes may drop. It never shrinks, since they may have done so
+ * @param waived what a vote has released. It may be lost, and no archive is blamed for lacking it
  * @param tallied how far the history went when the co-ops' {@link Unarchived} bytes were last tallied
  */
-public record Archives(int required, List<Archive> listed, Reach released, Reach tallied) {
-    public static final Archives NONE = new Archives(3, List.of(), Reach.NOTHING, Reach.NOTHING);
+public record Archives(int required, List<Archive> listed, Reach released, Reach waived, Reach tallied) {
+    public static final Archives NONE = new Archives(3, List.of(), Reach.NOTHING, Reach.NOTHING, Reach.NOTHING);
     public static final int MAX_LISTED = Roster.MAX_SEATS;
 
     /**
@@ -78,7 +79,7 @@ public record Archives(int required, List<Archive> listed, Reach released, Reach
         List<Archive> changed = Stream.concat(without(archive.account).listed.stream(), Stream.of(archive))
                 .sorted(Comparator.comparingLong(Archive::account))
                 .toList();
-        return new Archives(required, changed, released, tallied);
+        return new Archives(required, changed, released, waived, tallied);
     }
 
     public Archives without(long account) {
@@ -86,28 +87,38 @@ public record Archives(int required, List<Archive> listed, Reach released, Reach
                 required,
                 listed.stream().filter(archive -> archive.account != account).toList(),
                 released,
+                waived,
                 tallied);
     }
 
     public Archives requiring(int count) {
-        return new Archives(count, listed, released, tallied);
+        return new Archives(count, listed, released, waived, tallied);
     }
 
     public Archives releasing(Reach more) {
-        return new Archives(required, listed, released.max(more), tallied);
+        return new Archives(required, listed, released.max(more), waived, tallied);
+    }
+
+    public Archives waiving(Reach now) {
+        return new Archives(required, listed, now, now, now);
     }
 
     public Archives talliedAt(Reach now) {
-        return new Archives(required, listed, released, now);
+        return new Archives(required, listed, released, waived, now);
     }
 
     public static Archives decode(Decoder in) {
         return new Archives(
-                in.varint(MAX_LISTED), in.list(MAX_LISTED, Archive::decode), Reach.decode(in), Reach.decode(in));
+                in.varint(MAX_LISTED),
+                in.list(MAX_LISTED, Archive::decode),
+                Reach.decode(in),
+                Reach.decode(in),
+                Reach.decode(in));
     }
 
     public void encode(Encoder out) {
         released.encode(out.varint(required).list(listed, Archive::encode));
+        waived.encode(out);
         tallied.encode(out);
     }
 }

@@ -1,0 +1,90 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Archives;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The released blocks that this node has dropped, or that a snapshot took it past. Each is read from an archive, and believed only with its
+ * certificate. What is not released is not looked for there: other nodes have it.
+ */
+record OldHistory(Genesis genesis, History own, Archives archives, ArchiveSource source) {
+    /** Empty if that height is not released. */
+    List<Block> blocks(long fromHeight, long maxBytes) {
+        return fromHeight < 1 || fromHeight > archives.released().height()
+                ? List.of()
+                : source.fromAny("block " + fromHeight, archive -> read(archive, fromHeight, maxBytes));
+    }
+
+    /** Empty if that position is not released. */
+    Optional<Block> blockAt(long position) {
+        long released = archives.released().height();
+        if (released == 0
+                || own.certifiedHeader(released)
+                        .filter(last -> last.header().position() < position)
+                        .isPresent()) {
+            return Optional.empty();
+        }
+        return source.fromAny("the block with position " + position, archive -> {
+            Block block = read(archive, Segment.heightReaching(position, released, archive), 0)
+                    .getFirst();
+            BlockHeader header = block.header();
+            if (header.height() == released && header.position() < position) {
+                return Optional.empty();
+            }
+            UnprovedException.check(
+                    header.firstPosition() <= position && position <= header.position(),
+                    "its index of the blocks is wrong");
+            return Optional.of(block);
+        });
+    }
+
+    Optional<Hash> stateHashAt(long position, Toll toll) {
+        return blockAt(position).map(block -> {
+            BlockHeader header = block.header();
+            if (position == header.position()) {
+                return header.stateRoot();
+            }
+            toll.pay(header.actionCount());
+            BlockHeader previous = header.height() == 1
+                    ? genesis.header()
+                    : blocks(header.height() - 1, 0).getFirst().header();
+            return History.stateHashAt(
+                    position,
+                    previous,
+                    new Receipts(
+                            block.certified(), new Outcomes(BlockBody.of(block).leaves())));
+        });
+    }
+
+    List<Block> read(ArchiveReader archive, long fromHeight, long maxBytes) {
+        List<Block> blocks = new Segment(archive, Segment.numberOf(fromHeight)).blocks(fromHeight, maxBytes);
+        blocks.forEach(block -> UnprovedException.check(
+                holds(block), "its block " + block.header().height() + " is not the certified one"));
+        return blocks;
+    }
+
+    /** A roster that has handed over has no more say. */
+    private boolean holds(Block block) {
+        long epoch = block.header().epoch();
+        Optional<Roster> roster = epoch == genesis.roster().epoch()
+                ? Optional.of(genesis.roster())
+                : own.epochChanges(epoch - 1, 1).stream().map(EpochChange::next).findFirst();
+        return own.epochChanges(epoch, 1).stream()
+                        .allMatch(end -> block.header().height()
+                                <= end.lastBlock().header().height())
+                && roster.filter(signers -> block.holds(genesis.hash(), signers))
+                        .isPresent();
+    }
+}

@@ -1,0 +1,80 @@
+package coop.tidewater.node.archive;
+
+import coop.tidewater.client.Checks;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/** Reads an archive, and believes only what the network has certified. A check that fails throws. */
+record CheckedArchive(ArchiveReader archive, Verifier verifier) {
+    static final String GENESIS = "genesis";
+
+    /** How far the archive went when it last looked. It is its own word, and only says where to begin. */
+    static final String PROGRESS = "progress";
+
+    static String epochName(long epoch) {
+        return "epochs/%09d".formatted(epoch);
+    }
+
+    Reach progress() {
+        return archive.get(PROGRESS)
+                .map(bytes -> Decoder.whole(bytes, Reach::decode))
+                .orElse(Reach.NOTHING);
+    }
+
+    /** Teaches the verifier the genesis, and every change of roster that the archive holds. */
+    Genesis learnRosters() {
+        Genesis genesis =
+                Genesis.fromBytes(archive.get(GENESIS).orElseThrow(() -> new ArchivedException("it holds no genesis")));
+        verifier.learn(genesis);
+        LongStream.iterate(0, epoch -> epoch + 1)
+                .mapToObj(epoch -> archive.get(epochName(epoch)))
+                .takeWhile(Optional::isPresent)
+                .forEach(change -> verifier.learn(Decoder.whole(change.orElseThrow(), EpochChange::decode)));
+        return genesis;
+    }
+
+    List<Block> segment(long number) {
+        List<Block> stored = new Segment(archive, number).allBlocks();
+        stored.forEach(block -> requireHolds(Anchor.of(block.certified())));
+        return Checks.blocks(Segment.firstHeightOf(number), verifier, stored);
+    }
+
+    record Page(Answer answer, WholePage posts) {}
+
+    Page page(long number) {
+        Answer answer = ArchivedPosts.answer(archive, number);
+        requireHolds(answer.anchor());
+        return new Page(
+                answer,
+                answer.open(new Query.OfPage(number))
+                        .orElseThrow(() -> new UnprovedException("page " + number + " was not full")));
+    }
+
+    /** The verifier passes any certificate for a header that it knows, but whoever reads this one later may not know it. */
+    private void requireHolds(Anchor block) {
+        Anchor believed =
+                verifier.verified(block).orElseThrow(() -> new UnprovedException("a certificate does not hold"));
+        UnprovedException.check(
+                believed.equals(block)
+                        || block.holds(
+                                verifier.genesis().orElseThrow(),
+                                verifier.roster(block.header().epoch()).orElseThrow()),
+                "a certificate does not hold");
+    }
+}

@@ -1,0 +1,89 @@
+package coop.tidewater.node.archive;
+
+import coop.tidewater.ledger.archive.ArchiveStore;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** An archive in a folder, with a file for each object. */
+public record FolderStore(Path folder) implements ArchiveStore {
+    @Override
+    public Optional<byte[]> range(String name, long offset, int length) {
+        try (FileChannel file = FileChannel.open(folder.resolve(name))) {
+            var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
+            while (bytes.hasRemaining()) {
+                if (file.read(bytes, offset + bytes.position()) < 0) {
+                    throw new IOException("it has become shorter");
+                }
+            }
+            return Optional.of(bytes.array());
+        } catch (NoSuchFileException absent) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw failure("read", name, e);
+        }
+    }
+
+    @Override
+    public OptionalLong size(String name) {
+        File file = folder.resolve(name).toFile();
+        return file.isFile() ? OptionalLong.of(file.length()) : OptionalLong.empty();
+    }
+
+    /** A draft that a crash leaves behind is written over when the object next is. */
+    @Override
+    public void put(String name, byte[] bytes) {
+        Path path = folder.resolve(name).toAbsolutePath();
+        Path draft = path.resolveSibling(path.getFileName() + ".part");
+        try {
+            create(parentOf(path));
+            Files.write(draft, bytes);
+            sync(draft);
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            sync(parentOf(path));
+        } catch (IOException e) {
+            throw failure("write", name, e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            Files.deleteIfExists(folder.resolve(name));
+        } catch (IOException e) {
+            throw failure("delete", name, e);
+        }
+    }
+
+    private static synchronized void create(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            create(parentOf(directory));
+            Files.createDirectories(directory);
+            sync(parentOf(directory));
+        }
+    }
+
+    private static Path parentOf(Path absolute) {
+        return Objects.requireNonNull(absolute.getParent());
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+
+    private UncheckedIOException failure(String verb, String name, IOException cause) {
+        return new UncheckedIOException(
+                "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,64 @@
+package coop.tidewater.node.archive;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** An archive at its listed address: an {@link ArchiveServer}, or any web server or bucket that gives its objects with ranges. */
+public record HttpArchive(String address) implements ArchiveReader {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final int SLOWEST_BYTES_PER_MILLI = 4000;
+
+    /** Made when it is first needed, since most nodes start without it. */
+    private static final class Shared {
+        static final HttpClient CLIENT = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(PATIENCE)
+                .build();
+    }
+
+    @Override
+    public Optional<byte[]> range(String name, long offset, int length) {
+        int wanted = Math.min(length, MAX_READ_BYTES);
+        var request = HttpRequest.newBuilder(URI.create(address + "/" + name))
+                .header("Range", "bytes=" + offset + "-" + (offset + wanted - 1))
+                .timeout(PATIENCE)
+                .build();
+        // An error's page may be longer than what was asked for.
+        var answer = Shared.CLIENT.sendAsync(
+                request,
+                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), Math.max(wanted, 1 << 16)));
+        try {
+            HttpResponse<byte[]> response =
+                    answer.get(PATIENCE.toMillis() + wanted / SLOWEST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
+            return switch (response.statusCode()) {
+                case 206 -> Optional.of(response.body());
+                case 404 -> Optional.empty();
+                case 416 -> Optional.of(new byte[0]);
+                default -> throw failure("it answers with the status " + response.statusCode());
+            };
+        } catch (ExecutionException e) {
+            throw failure("it cannot be read (" + e.getCause() + ")");
+        } catch (TimeoutException e) {
+            throw failure("it is too slow");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failure("the read was interrupted");
+        } finally {
+            answer.cancel(true);
+        }
+    }
+
+    private static UncheckedIOException failure(String why) {
+        return new UncheckedIOException(why, new IOException(why));
+    }
+}
