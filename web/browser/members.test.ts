@@ -1,7 +1,7 @@
 /** What members do with their phones. Every screen is checked for accessibility at a phone's size. */
 import { writeFileSync } from "node:fs";
 import { type Browser, chromium, expect } from "@playwright/test";
-import { attestName, formatLink, inviteMember, monthOf, PaymentRun, queries } from "../src/index.ts";
+import { attestName, formatLink, inviteMember, monthOf, PaymentRun, queries, salted } from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
@@ -304,6 +304,52 @@ test("the rent is paid in two successive months, and not after cancelling", asyn
   await expect(landlord.page.getByRole("alert")).toContainText("has no monthly payment to you");
   expect(await verdictOfTrying()).toBe("no mandate");
   await expect(alice.balance).toHaveText("400 credits");
+});
+
+test("a moderator bans a spammer, whose flood buries no answer and no old post", async ({ browser, network }) => {
+  const post = (text: string) => ({ kind: "post", space: 0n, body: salted(Buffer.from(text)) }) as const;
+  await network.commons("space", "role", "0", "carol", "moderator", "--as", "steward");
+  await network.member("alice").act(post("Who has the long ladder?"));
+  const spammer = network.member("bob");
+  await Promise.all(Array.from({ length: 210 }, () => spammer.act(post("Buy my miracle beans!"))));
+
+  const carol = await withPhone(browser, network, "carol");
+  carol.page.on("dialog", (dialog) => dialog.accept());
+  await carol.open("Spaces");
+  await carol.submit({ "Its name or number": "SQUARE" }, "Look");
+  await carol.look("search");
+  await carol.page.getByRole("list", { name: "Spaces found" }).getByRole("link", { name: "Town square" }).click();
+  const newest = carol.posts.getByRole("listitem").first();
+  for (const button of ["Ban its author", "Erase"]) {
+    await newest.getByRole("button", { name: button }).click();
+    await carol.saved();
+  }
+  await expect(newest).toContainText("Erased.");
+  await expect(carol.card("People")).toContainText("1-95 is banned");
+  for (const [operation, verdict] of [
+    [post("More beans"), "not in space"],
+    [{ kind: "join", space: 0n }, "banned"],
+  ] as const) {
+    expect((await spammer.act(operation)).receipt.inclusion.outcome.verdict).toBe(verdict);
+  }
+
+  for (let shown = 20; shown < 200; shown += 20) {
+    await expect(carol.posts.getByRole("listitem")).toHaveCount(shown);
+    await carol.press("Show earlier posts");
+  }
+  await carol.open("Show earlier posts");
+  await carol.posts.getByRole("listitem").filter({ hasText: "ladder" }).getByRole("button", { name: "Answer" }).click();
+  await carol.submit({ "Answer post 0": "It is in my shed." }, "Post");
+  await carol.saved();
+  await carol.open("Show the newest");
+  await expect(newest).toContainText(/answers post 0\s*It is in my shed/);
+  await carol.look("moderator");
+  await carol.open("answers post 0");
+  await expect(carol.posts.getByRole("listitem")).toHaveText([/long ladder/]);
+
+  const bob = await withPhone(browser, network, "bob");
+  await bob.visitSpace(0);
+  await expect(bob.page.getByText("You are banned")).toBeVisible();
 });
 
 test("the page can be installed, and offline it shows the last verified balance with its date", async ({

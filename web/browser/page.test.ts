@@ -101,8 +101,8 @@ test("a space is run by its admin, is read live, and shows a hostile post as tex
   await alice.page.getByLabel("Who may join").selectOption("Only those invited");
   await alice.submit({ "Its name": "<i>Garden</i>" }, "Start it");
   await alice.open("<i>Garden</i>");
-  await alice.press("Leave");
-  await expect(alice.log).toContainText(/Refused: Leave space 1.*A space needs an admin/);
+  await alice.submit({ "Member's account": "0-98" }, "Set role");
+  await expect(alice.log).toContainText(/Refused: Set the role of 0-98.*A space needs an admin/);
   await alice.submit({ "Account to invite": "1-95" }, "Invite");
 
   const bob = await Person.arrive(browser, network, { key: "bob" });
@@ -119,5 +119,11 @@ test("a space is run by its admin, is read live, and shows a hostile post as tex
   await expect(bob.page.getByTestId("role")).toHaveText("moderator");
   bob.page.on("dialog", (dialog) => dialog.accept());
   await bob.press("Erase");
-  await expect(bob.posts).toContainText("Erased by its author");
+  await expect(bob.posts).toContainText("Erased.");
+
+  alice.page.on("dialog", (dialog) => dialog.accept());
+  await alice.press("Leave");
+  await bob.page.getByLabel("New role").selectOption("admin");
+  await bob.submit({ "Member's account": "1-95" }, "Set role");
+  await expect(bob.page.getByTestId("role")).toHaveText("admin");
 });

@@ -123,7 +123,7 @@ export class Person {
 
   async visitSpace(number: number): Promise<void> {
     await this.open("Spaces");
-    await this.submit({ "Its number": String(number) }, "Look");
+    await this.submit({ "Its name or number": String(number) }, "Look");
   }
 
   async download(button: string | RegExp): Promise<string> {

@@ -34,11 +34,13 @@ addEventListener("hashchange", () => {
   hash.value = location.hash;
 });
 
-/** An address looks like `#spaces/7`, and a link like `#go/AgQ…`. */
-function route(): { tab: string; detail: string } {
-  const [tab = "", detail = ""] = hash.value.slice(1).split("/");
-  return { tab: tab === "go" || Object.hasOwn(TABS, tab) ? tab : "account", detail };
+/** An address looks like `#spaces/7` or `#spaces/7/1042`, and a link like `#go/AgQ…`. */
+function route(): { tab: string; detail: string; post: string } {
+  const [tab = "", detail = "", post = ""] = hash.value.slice(1).split("/");
+  return { tab: tab === "go" || Object.hasOwn(TABS, tab) ? tab : "account", detail, post };
 }
+
+const numberIn = (part: string) => (/^\d{1,18}$/.test(part) ? BigInt(part) : undefined);
 
 function Frame({ children }: { children: ComponentChildren }) {
   const { tab } = route();
@@ -88,7 +90,7 @@ function Connected({ connection }: { connection: Connection }) {
   );
   useEvery(POLL_MILLIS, async () => session?.passbook.refresh(), [session]);
 
-  const { tab, detail } = route();
+  const { tab, detail, post } = route();
   const view = () => {
     if (tab === "check") return <Check verifier={connection.client.verifier} />;
     if (tab === "network") return <Network connection={connection} />;
@@ -97,17 +99,18 @@ function Connected({ connection }: { connection: Connection }) {
     if (!session) return <Joining connection={connection} keyring={keyring} />;
     if (tab === "account") return <Money session={session} />;
     if (tab === "keys") return <Keys session={session} />;
-    return /^\d{1,18}$/.test(detail) ? (
-      <SpaceView session={session} number={BigInt(detail)} />
-    ) : (
+    const number = numberIn(detail);
+    return number === undefined ? (
       <Spaces session={session} />
+    ) : (
+      <SpaceView session={session} number={number} first={numberIn(post)} />
     );
   };
   return (
     <Frame>
       <Warnings connection={connection} />
       {session && <News session={session} />}
-      <Focused key={`${tab}/${detail}`}>{view()}</Focused>
+      <Focused key={`${tab}/${detail}/${post}`}>{view()}</Focused>
       {session && <Errands session={session} />}
     </Frame>
   );

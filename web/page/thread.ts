@@ -15,17 +15,28 @@ export class Thread {
   constructor(
     private readonly connection: Connection,
     private readonly number: bigint,
+    /** The post to begin at, if not the newest. */
+    private readonly first: bigint | undefined,
   ) {}
 
-  get hasEarlier(): boolean {
-    return this.posts.value.at(-1)?.previous !== undefined && this.posts.value.length < MAX_POSTS;
+  /** The post before those that are shown, if there is one. */
+  get earlier(): bigint | undefined {
+    return this.posts.value.at(-1)?.previous;
+  }
+
+  get isFull(): boolean {
+    return this.posts.value.length >= MAX_POSTS;
   }
 
   async refresh(): Promise<void> {
     this.space.value = await this.connection.read(queries.space(this.number));
     const posts: WholePost[] = [];
-    for (let next = this.space.value.value?.newestPost; next !== undefined && posts.length < this.#wanted; ) {
+    for (
+      let next = this.first ?? this.space.value.value?.newestPost;
+      next !== undefined && posts.length < this.#wanted;
+    ) {
       const post = this.#known.get(next) ?? (await this.#fetch(next));
+      if (post?.space !== this.number) break;
       posts.push(post);
       next = post.previous;
       if (posts.length >= this.posts.value.length) this.posts.value = [...posts];
@@ -40,7 +51,7 @@ export class Thread {
     return this.refresh();
   }
 
-  /** Reads the posts again, since their authors may have erased some. */
+  /** Reads the posts again, since some may have been erased. */
   async reread(): Promise<void> {
     const numbers = [...this.#known.keys()];
     for (const { value } of numbers.length > 0 ? await this.connection.readAll(numbers.map(queries.post)) : []) {
@@ -49,10 +60,9 @@ export class Thread {
     this.posts.value = this.posts.value.map((post) => this.#known.get(post.number) ?? post);
   }
 
-  /** A record that is certified names only posts that exist, and reads never go backward. */
-  async #fetch(number: bigint): Promise<WholePost> {
-    const post = (await this.connection.read(queries.post(number))).value as WholePost;
-    this.#known.set(number, post);
+  async #fetch(number: bigint): Promise<WholePost | undefined> {
+    const post = (await this.connection.read(queries.post(number))).value;
+    if (post) this.#known.set(number, post);
     return post;
   }
 }

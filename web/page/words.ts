@@ -112,6 +112,8 @@ export function operationWords(operation: Operation): string {
       return `Join space ${operation.space}`;
     case "leave":
       return `Leave space ${operation.space}`;
+    case "expel":
+      return `${operation.bans ? "Ban" : "Remove or unban"} ${accountName(operation.member)} from space ${operation.space}`;
     case "setRole":
       return `Set the role of ${accountName(operation.member)} in space ${operation.space} to ${operation.role}`;
     case "post":
@@ -201,8 +203,10 @@ const REFUSALS: Partial<Record<Verdict, string>> = {
   "not a moderator": "Only an admin or a moderator of the space can do that.",
   "last admin": "A space needs an admin. Make somebody else one first.",
   "too many spaces": "That member is in as many spaces as one can be.",
-  "too many invitations": "That member has too many invitations waiting.",
-  "not the author": "Only its author can erase a post.",
+  "too many invitations": "The space's list of bans and invitations is full. Take some off it first.",
+  "not the author": "Only its author or a moderator can erase a post.",
+  banned: "That account is banned from the space.",
+  outranked: "Only an admin can remove a moderator, and nobody can remove an admin.",
   "authorship unproved": "That post has just been archived. Erase it once more.",
   "already erased": "That post was erased already.",
   "no vote": "This device has no vote on that.",

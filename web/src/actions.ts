@@ -147,6 +147,7 @@ const AnyOperation = union({
   vote: [31, { account: varint, motion: plainMotion }],
   recover: [32, { account: varint, newKey: NewKey }],
   collect: [33, { payer: varint, name: Name, recipient: varint, amount }],
+  expel: [34, { space: varint, member: varint, bans: flag }],
 });
 export type Operation = Decoded<typeof AnyOperation>;
 export type PayBatch = Operation & { kind: "payBatch" };
@@ -245,7 +246,7 @@ const FIRST_VERDICTS = [
   "coop has an archive",
   "authorship unproved",
 ] as const;
-const ACCESS_VERDICTS = [
+const MEMBERS_VERDICTS = [
   "no vote",
   "vote open",
   "unfit change",
@@ -254,12 +255,14 @@ const ACCESS_VERDICTS = [
   "mandate exists",
   "not due",
   "payer locked",
+  "banned",
+  "outranked",
 ] as const;
-export type Verdict = (typeof FIRST_VERDICTS | typeof ACCESS_VERDICTS)[number];
+export type Verdict = (typeof FIRST_VERDICTS | typeof MEMBERS_VERDICTS)[number];
 
 /** Each family of verdicts has a range of codes to itself. */
 export const VERDICTS: Verdict[] = [...FIRST_VERDICTS];
-for (const [index, verdict] of ACCESS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
+for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
 
 export const Outcome = record({ verdict: choice(VERDICTS), created: plusOne });
 export type Outcome = Decoded<typeof Outcome>;

@@ -135,6 +135,8 @@ export const Space = record({
   admins: varint,
   posts: varint,
   newestPost: plusOne,
+  /** Bans, and invitations that the guest's account does not show. */
+  listings: list(record({ account: varint, moderator: varint, isBan: flag })),
 });
 export type Space = Decoded<typeof Space>;
 

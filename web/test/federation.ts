@@ -126,7 +126,17 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
   };
   return {
     accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
-    spaces: [Space.encode({ name: "Garden", open: true, members: 3n, admins: 3n, posts: 2n, newestPost: 1n })],
+    spaces: [
+      Space.encode({
+        name: "Garden",
+        open: true,
+        members: 3n,
+        admins: 3n,
+        posts: 2n,
+        newestPost: 1n,
+        listings: [{ account: 2n, moderator: 0n, isBan: true }],
+      }),
+    ],
     posts: [
       Post.encode({ ...post, previous: undefined, bodyHash: hash(bodyOf("The beans are sown")) }),
       Post.encode({ ...post, previous: 0n, bodyHash: hash(bodyOf("The beans are up")) }),

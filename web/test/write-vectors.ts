@@ -37,6 +37,7 @@ async function actions() {
     { kind: "invite", space: 2n, member: 9n },
     { kind: "join", space: 2n },
     { kind: "leave", space: 2n },
+    { kind: "expel", space: 2n, member: 9n, bans: true },
     { kind: "setRole", space: 2n, member: 9n, role: "moderator" },
     { kind: "post", space: 2n, body: { salt: SALT, text: utf8("hello") } },
     {

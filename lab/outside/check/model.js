@@ -11,7 +11,7 @@ const VERDICTS = [
   'not in space', 'not an admin', 'not a moderator', 'last admin', 'too many spaces', 'too many invitations', 'not the author', 'already erased',
 ];
 Object.assign(VERDICTS, { 32: 'run differs', 33: 'already paid' });
-Object.assign(VERDICTS, { 50: 'no vote', 51: 'vote open', 54: 'no mandate', 55: 'mandate exists', 56: 'not due', 57: 'payer locked' });
+Object.assign(VERDICTS, { 50: 'no vote', 51: 'vote open', 54: 'no mandate', 55: 'mandate exists', 56: 'not due', 57: 'payer locked', 58: 'banned', 59: 'outranked' });
 
 const DONE = 0;
 
@@ -28,7 +28,7 @@ export class Model {
 
   /** Operators' accounts come with the roster, not by an action, so their keys are not known here. */
   account(number) {
-    return (this.accounts[number] ??= { balance: 0, used: new Set(), roles: new Map() });
+    return (this.accounts[number] ??= { balance: 0, used: new Set(), roles: new Map(), hosts: new Map() });
   }
 
   /** Applies an action that the network says had this outcome. Returns what is wrong with that outcome, if anything. */
@@ -111,12 +111,12 @@ export class Model {
   enrol({ key, created }, signer) {
     return {
       objections: { 'not a steward': !signer.isSteward, 'the account exists': this.accounts[created]?.access },
-      effect: () => (this.account(created).access = new Access(key)),
+      effect: () => Object.assign(this.account(created), { access: new Access(key), coop: signer.coop }),
     };
   }
 
-  appointSteward({ key, created }) {
-    return { objections: {}, effect: () => Object.assign(this.account(created), { access: new Access(key), isSteward: true }) };
+  appointSteward({ signer, key, created }) {
+    return { objections: {}, effect: () => Object.assign(this.account(created), { access: new Access(key), isSteward: true, coop: signer }) };
   }
 
   dismissSteward({ account }) {
@@ -175,37 +175,55 @@ export class Model {
   createSpace({ signer, name, open, created }) {
     return {
       objections: { 'its number is out of turn': created !== this.spaces.length },
-      effect: () => this.#grant(this.spaces.push({ name, open, posts: 0, newestPostPlusOne: 0, roles: new Map() }) - 1, signer, ADMIN),
+      effect: () => this.#grant(this.spaces.push({ name, open, posts: 0, newestPostPlusOne: 0, listings: [], roles: new Map() }) - 1, signer, ADMIN),
     };
   }
 
-  invite({ signer, space, member }) {
-    const role = this.#role(space, member);
+  invite({ signer, space, member }, host) {
+    const guest = this.account(member);
+    const hosts = [...guest.hosts].filter(([other]) => other !== space).map(([, account]) => account);
+    const isShown = host.coop === guest.coop && hosts.length < 64 && hosts.filter((account) => account === signer).length < 4;
     return {
-      objections: { 'not a moderator': !(this.#role(space, signer) >= MODERATOR), 'already in space': role >= MEMBER },
-      effect: () => this.#grant(space, member, INVITED),
+      objections: { 'not a moderator': !(this.#role(space, signer) >= MODERATOR), 'already in space': this.#role(space, member) >= MEMBER, banned: this.#listing(space, member)?.isBan },
+      effect: () => {
+        this.#grant(space, member, isShown ? INVITED : undefined);
+        if (isShown) guest.hosts.set(space, signer);
+        else this.spaces[space].listings.push({ account: member, moderator: signer, isBan: false });
+      },
+    };
+  }
+
+  expel({ signer, space, member, bans }) {
+    const rank = this.#role(space, signer);
+    return {
+      objections: { 'not a moderator': !(rank >= MODERATOR), outranked: this.#role(space, member) >= rank },
+      effect: () => {
+        this.#grant(space, member, undefined);
+        if (bans) this.spaces[space].listings.push({ account: member, moderator: signer, isBan: true });
+      },
     };
   }
 
   join({ signer, space }) {
-    const role = this.#role(space, signer);
+    const [role, listing] = [this.#role(space, signer), this.#listing(space, signer)];
     return {
-      objections: { 'already in space': role >= MEMBER, 'not invited': role === undefined && !this.spaces[space].open },
+      objections: { 'already in space': role >= MEMBER, banned: listing?.isBan, 'not invited': role === undefined && !listing && !this.spaces[space].open },
       effect: () => this.#grant(space, signer, MEMBER),
     };
   }
 
   leave({ signer, space }) {
     return {
-      objections: { 'not in space': this.#role(space, signer) === undefined, 'last admin': this.#isLastAdmin(space, signer) },
+      objections: { 'not in space': this.#role(space, signer) === undefined && this.#listing(space, signer)?.isBan !== false },
       effect: () => this.#grant(space, signer, undefined),
     };
   }
 
   setRole({ signer, space, member, role }) {
+    const hasAdmin = count(this.spaces[space].roles, (each) => each === ADMIN) > 0;
     return {
       objections: {
-        'not an admin': this.#role(space, signer) !== ADMIN,
+        'not an admin': this.#role(space, signer) !== (hasAdmin ? ADMIN : MODERATOR),
         'not in space': !(this.#role(space, member) >= MEMBER),
         'last admin': role !== ADMIN && this.#isLastAdmin(space, member),
       },
@@ -228,7 +246,7 @@ export class Model {
   erase({ signer, post }) {
     const found = this.posts[post];
     return {
-      objections: { 'no such post': !found, 'not the author': found?.author !== signer, 'already erased': found?.bodyHash === null },
+      objections: { 'no such post': !found, 'not the author': found?.author !== signer && !(found && this.#role(found.space, signer) >= MODERATOR), 'already erased': found?.bodyHash === null },
       effect: () => found && (found.bodyHash = null),
     };
   }
@@ -270,7 +288,13 @@ export class Model {
     return this.#role(space, member) === ADMIN && count(this.spaces[space].roles, (role) => role === ADMIN) === 1;
   }
 
+  #listing(space, member) {
+    return this.spaces[space].listings.find(({ account }) => account === member);
+  }
+
   #grant(space, member, role) {
+    this.account(member).hosts.delete(space);
+    this.spaces[space].listings = this.spaces[space].listings.filter(({ account }) => account !== member);
     for (const [roles, key] of [[this.spaces[space].roles, member], [this.account(member).roles, space]]) {
       if (role === undefined) roles.delete(key);
       else roles.set(key, role);

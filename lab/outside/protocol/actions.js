@@ -34,6 +34,7 @@ export const operations = {
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
   enact: (proposal, change) => join(octet(14), varint(proposal), change),
   setFrozen: (account, isFrozen) => join(octet(16), varint(account), octet(isFrozen ? 1 : 0)),
+  expel: (space, member, bans) => join(octet(34), varint(space), varint(member), octet(bans ? 1 : 0)),
   addKey: (keys, account) => join(octet(30), newKey(keys, account)),
   vote: (account, motion) => join(octet(31), varint(account), motion),
   recover: (account, keys) => join(octet(32), varint(account), newKey(keys, account)),

@@ -96,6 +96,7 @@ const operation = (r) =>
     31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),
     32: () => ({ kind: 'recover', account: r.varint(), key: r.hex(), possession: r.hex(64) }),
     33: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint() }),
+    34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
   });
 
 export const action = (r) => ({
@@ -165,13 +166,15 @@ function account(r) {
   return { ...fields, access: flags & 4 ? access(r) : null };
 }
 
+const listing = (r) => ({ account: r.varint(), moderator: r.varint(), isBan: r.flag() });
+
 export const setBits = (octets) => [...Array(8 * octets.length).keys()].filter((index) => (octets[index >> 3] >> index % 8) & 1);
 
 export const records = {
   accounts: account,
   numberPages: (r) => edgesFrom(r, 0),
   runs: (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), left: r.varint(), right: r.varint() }),
-  spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint() }),
+  spaces: (r) => ({ name: r.text(), open: r.flag(), members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint(), listings: r.list(listing) }),
   posts: post,
   erasures: (r) => r.bytes(),
   governance: (r) => ({

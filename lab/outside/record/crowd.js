@@ -137,7 +137,9 @@ export class Crowd {
   comeAndGo() {
     const space = this.#anySpace();
     const invite = operations.invite(space, this.#sociable().account);
-    this.#deliver(this.#sociable(), this.#random.pick([invite, operations.join(space), operations.join(space), operations.leave(space)]));
+    // A last admin can leave, and cannot be expelled. So half of the spaces keep an admin, and their races for roles.
+    const departure = space % 2 === 0 ? operations.leave(space) : operations.expel(space, this.#sociable().account, false);
+    this.#deliver(this.#sociable(), this.#random.pick([invite, operations.join(space), operations.join(space), departure]));
   }
 
   async post() {

@@ -1,4 +1,4 @@
-// A member with two devices and two friends. Thief, owner, guardians and landlord all act at once, so the order decides.
+// A few members who cannot get along. In a quarrel one has two devices and two friends. Thief, owner, guardians and landlord all act at once, so the order decides.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { monthOf } from '../check/access.js';
 import { batchesOf, keyPair, motions, operations } from '../protocol/actions.js';
@@ -20,6 +20,27 @@ export class Household {
     this.#crowd = crowd;
     this.#random = random;
     this.#bank = bank;
+  }
+
+  /** Four members join, post, promote, erase and ban each other, all at once. */
+  async moderate() {
+    const members = await Promise.all([0, 1, 2, 3].map(() => this.#crowd.enrol()));
+    if (members.includes(null)) return;
+    const space = (await this.#courier.perform(members[0], operations.createSpace('Household', this.#random.chance(0.5)))).created - 1;
+    const posts = [0];
+    for (let round = 0; round < 2 * ROUNDS; round++) {
+      const receipts = await Promise.all(members.map((member) => {
+        const other = this.#random.pick(members).account;
+        const deed = this.#random.pick([
+          operations.join(space), operations.join(space), operations.invite(space, other), operations.setRole(space, other, this.#random.between(2, 3)),
+          operations.expel(space, other, true), operations.expel(space, other, false), operations.post(space, Buffer.from('hello')),
+          operations.erase(posts.at(-1)), ...(round > ROUNDS ? [operations.leave(space)] : []),
+        ]);
+        return this.#courier.perform(member, deed);
+      }));
+      posts.push(...receipts.filter(({ created }) => created > 0).map(({ created }) => created - 1));
+      await this.#courier.read('spaces', space);
+    }
   }
 
   async quarrel() {

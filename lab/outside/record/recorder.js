@@ -21,7 +21,7 @@ const READS_PER_ACTION = 0.3;
 /** Fetching the whole order again is the recorder's own work, and grows with the run. This is a few minutes' worth. */
 const BLOCKS_PER_DEADLINE = 5_000;
 const WITNESSES_PER_BLOCK = 10;
-const PAUSE_MILLIS = { quarrel: 500, payRun: 2_000, freeze: 20_000, flood: 60_000 };
+const PAUSE_MILLIS = { quarrel: 500, moderate: 2_000, payRun: 2_000, freeze: 20_000, flood: 60_000 };
 
 export class Recorder {
   #isLoading = false;
@@ -52,7 +52,7 @@ export class Recorder {
     this.#compareNodes();
     const outcasts = new Outcasts(this.courier, this.crowd, this.council);
     const household = new Household(this.courier, this.crowd, this.#householdDice, this.#treasury.bank);
-    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood'), this.#repeat(household, 'quarrel')]);
+    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood'), this.#repeat(household, 'quarrel'), this.#repeat(household, 'moderate')]);
   }
 
   /** Waits for what must happen in time. If it does not, the record says so and the run is over. */

@@ -1,7 +1,10 @@
+import { useSignal } from "@preact/signals";
 import { useMemo } from "preact/hooks";
 import {
   accountName,
+  answerTo,
   parseAccountName,
+  parseAnswer,
   queries,
   type Role,
   type Space,
@@ -22,8 +25,9 @@ interface Props {
   readonly number: bigint;
 }
 
-export function SpaceView({ session, number }: Props) {
-  const thread = useMemo(() => new Thread(session.connection, number), [number]);
+export function SpaceView({ session, number, first }: Props & { first: bigint | undefined }) {
+  const answered = useSignal<bigint | undefined>(undefined);
+  const thread = useMemo(() => new Thread(session.connection, number, first), [number]);
   const receipts = session.outbox.errands.value
     .filter(({ fate }) => fate.kind === "receipted")
     .map(({ id }) => id)
@@ -38,53 +42,108 @@ export function SpaceView({ session, number }: Props) {
         <p>{reading ? "There is no space with that number." : "Looking…"}</p>
       </Card>
     );
-  const role = session.record?.roles.find(({ space }) => space === number)?.role;
-  const post = (field: (name: string) => string) =>
-    session.outbox.send({ kind: "post", space: number, body: salted(new TextEncoder().encode(field("body"))) });
+  const space = reading.value;
+  const listing = space.listings.find(({ account }) => account === session.account);
+  const role = listing?.isBan === false ? "invited" : session.record?.roles.find((each) => each.space === number)?.role;
+  const [isIn, moderates] = [role !== undefined && role !== "invited", role === "admin" || role === "moderator"];
+  const post = async (field: (name: string) => string) => {
+    const text = answered.value === undefined ? field("body") : answerTo(answered.value, field("body"));
+    await session.outbox.send({ kind: "post", space: number, body: salted(new TextEncoder().encode(text)) });
+    answered.value = undefined;
+  };
+  const answer = (post: bigint | undefined) => {
+    answered.value = post;
+    document.querySelector("textarea")?.focus();
+  };
   return (
     <div class="columns wide-first">
-      <Card title={<bdi>{reading.value.name || `Space ${number}`}</bdi>}>
-        {role && role !== "invited" && (
+      <Card title={<bdi>{space.name || `Space ${number}`}</bdi>}>
+        {isIn && (
           <Form button="Post" onSubmit={post}>
-            <Field label="Write a post" name="body" rows={2} hint="Anyone who can reach the network can read it." />
+            <Field
+              label={answered.value === undefined ? "Write a post" : `Answer post ${answered.value}`}
+              name="body"
+              rows={2}
+              hint="Anyone who can reach the network can read it."
+            />
           </Form>
+        )}
+        {answered.value !== undefined && <Form button="Do not answer" quiet onSubmit={() => answer(undefined)} />}
+        {first !== undefined && (
+          <p>
+            From post {String(first)} back. <a href={`#spaces/${number}`}>Show the newest</a>
+          </p>
         )}
         <ul class="posts" aria-label="Posts">
           {thread.posts.value.map((each) => (
-            <PostView key={String(each.number)} session={session} post={each} />
+            <PostView
+              key={String(each.number)}
+              session={session}
+              post={each}
+              moderates={moderates}
+              onAnswer={isIn ? () => answer(each.number) : undefined}
+            />
           ))}
         </ul>
-        {reading.value.posts === 0n && <p class="faint">Nobody has posted yet.</p>}
-        {thread.hasEarlier && <Form button="Show earlier posts" quiet onSubmit={() => thread.showEarlier()} />}
+        {space.posts === 0n && <p class="faint">Nobody has posted yet.</p>}
+        {thread.earlier !== undefined &&
+          (thread.isFull ? (
+            <a href={`#spaces/${number}/${thread.earlier}`}>Show earlier posts</a>
+          ) : (
+            <Form button="Show earlier posts" quiet onSubmit={() => thread.showEarlier()} />
+          ))}
       </Card>
       <div>
-        <Standing session={session} number={number} space={reading.value} role={role} />
-        {(role === "admin" || role === "moderator") && (
-          <Roles session={session} number={number} isAdmin={role === "admin"} />
+        <Standing session={session} number={number} space={space} role={role} isBanned={listing?.isBan} />
+        {moderates && (
+          <Roles session={session} number={number} space={space} isAdmin={role === "admin" || space.admins === 0n} />
         )}
       </div>
     </div>
   );
 }
 
-function PostView({ session, post }: { session: Session; post: WholePost }) {
-  const isOwn = post.author === session.account;
+function PostView({
+  session,
+  post,
+  moderates,
+  onAnswer,
+}: {
+  session: Session;
+  post: WholePost;
+  moderates: boolean;
+  onAnswer: (() => void) | undefined;
+}) {
+  const { space, author } = post;
+  const isOwn = author === session.account;
+  const { answers, text } = parseAnswer(new TextDecoder().decode(post.text));
   const erase = async () =>
     confirm("Erase this post for everyone?") &&
     session.outbox.send((await session.connection.read(queries.erasure(post.number))).value);
+  const ban = () =>
+    confirm(`Ban ${accountName(author)} from this space?`) &&
+    session.outbox.send({ kind: "expel", space, member: author, bans: true });
   return (
     <li>
-      <div class="byline">
-        <small class="grow">
-          <strong>
-            {accountName(post.author)}
-            {isOwn && " (you)"}
-          </strong>{" "}
-          · {when(post.time)}
-        </small>
-        {isOwn && post.text && <Form button="Erase" quiet onSubmit={erase} />}
+      <small>
+        <strong>
+          {accountName(author)}
+          {isOwn && " (you)"}
+        </strong>{" "}
+        · <a href={`#spaces/${space}/${post.number}`}>{when(post.time)}</a>
+        {answers !== undefined && (
+          <>
+            {" "}
+            · <a href={`#spaces/${space}/${answers}`}>answers post {String(answers)}</a>
+          </>
+        )}
+      </small>
+      {post.text ? <Words text={text} /> : <p class="faint">Erased.</p>}
+      <div class="byline row">
+        {post.text && onAnswer && <Form button="Answer" quiet onSubmit={onAnswer} />}
+        {post.text && (isOwn || moderates) && <Form button="Erase" quiet onSubmit={erase} />}
+        {moderates && !isOwn && <Form button="Ban its author" quiet onSubmit={ban} />}
       </div>
-      {post.text ? <Words text={new TextDecoder().decode(post.text)} /> : <p class="faint">Erased by its author.</p>}
     </li>
   );
 }
@@ -99,13 +158,25 @@ function Words({ text }: { text: string }) {
   );
 }
 
-function Standing({ session: { outbox }, number, space, role }: Props & { space: Space; role: Role | undefined }) {
-  const mayJoin = role === "invited" || (!role && space.open);
+function Standing({
+  session: { outbox },
+  number,
+  space,
+  role,
+  isBanned,
+}: Props & { space: Space; role: Role | undefined; isBanned: boolean | undefined }) {
+  const mayJoin = role === "invited" || (!role && space.open && !isBanned);
+  const leave = () =>
+    (role !== "admin" ||
+      space.admins > 1n ||
+      confirm("You are its last admin. Only a moderator could take over after you. Leave?")) &&
+    outbox.send({ kind: "leave", space: number });
   return (
     <Card title={`Space ${number}`}>
       <p>
         {counted(space.members, "member")}. {space.open ? "Anyone may join." : "Joining is by invitation."}
       </p>
+      {isBanned && <p class="bad">You are banned from this space.</p>}
       {role && (
         <p>
           Your role:{" "}
@@ -116,19 +187,19 @@ function Standing({ session: { outbox }, number, space, role }: Props & { space:
       )}
       <div class="row">
         {mayJoin && <Form button="Join" onSubmit={() => outbox.send({ kind: "join", space: number })} />}
-        {role && (
-          <Form
-            button={role === "invited" ? "Decline" : "Leave"}
-            quiet
-            onSubmit={() => outbox.send({ kind: "leave", space: number })}
-          />
-        )}
+        {role && <Form button={role === "invited" ? "Decline" : "Leave"} quiet onSubmit={leave} />}
       </div>
     </Card>
   );
 }
 
-function Roles({ session: { outbox }, number: space, isAdmin }: Props & { isAdmin: boolean }) {
+function Roles({
+  session: { outbox },
+  number: space,
+  space: { listings },
+  isAdmin,
+}: Props & { space: Space; isAdmin: boolean }) {
+  const expel = (member: bigint, bans: boolean) => outbox.send({ kind: "expel", space, member, bans });
   const invite = (field: (name: string) => string) =>
     outbox.send({ kind: "invite", space, member: parseAccountName(field("member")) });
   const setRole = (field: (name: string) => string) =>
@@ -136,7 +207,19 @@ function Roles({ session: { outbox }, number: space, isAdmin }: Props & { isAdmi
   return (
     <Card title="People">
       <Form button="Invite" quiet onSubmit={invite}>
-        <Field label="Account to invite" name="member" />
+        <Field
+          label="Account to invite"
+          name="member"
+          hint="Send them this page's address too. Only your own co-op's members see an invitation by themselves."
+        />
+      </Form>
+      <Form
+        button="Remove"
+        quiet
+        onSubmit={(field) => expel(parseAccountName(field("member")), field("bans") === "No")}
+      >
+        <Field label="Account to remove" name="member" />
+        <Choice label="May they come back" name="bans" options={["Yes", "No"]} />
       </Form>
       {isAdmin && (
         <Form button="Set role" quiet onSubmit={setRole}>
@@ -144,6 +227,16 @@ function Roles({ session: { outbox }, number: space, isAdmin }: Props & { isAdmi
           <Choice label="New role" name="role" options={["member", "moderator", "admin"]} />
         </Form>
       )}
+      <ul class="lines" aria-label="Bans and invitations">
+        {listings.map(({ account, isBan }) => (
+          <li key={String(account)}>
+            <span class="grow">
+              {accountName(account)} is {isBan ? "banned" : "invited"}
+            </span>
+            <Form button={isBan ? "Lift" : "Withdraw"} quiet onSubmit={() => expel(account, false)} />
+          </li>
+        ))}
+      </ul>
     </Card>
   );
 }

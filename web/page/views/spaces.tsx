@@ -1,6 +1,6 @@
 import { useSignal } from "@preact/signals";
-import { queries, type Space } from "../../src/index.ts";
-import { Card, Choice, Field, Form, useEvery, wholeNumber } from "../parts.tsx";
+import { findSpaces, queries, type Role, type Space } from "../../src/index.ts";
+import { Card, Choice, Field, Form, useEvery } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted } from "../words.ts";
 
@@ -8,8 +8,11 @@ const REFRESH_MILLIS = 10_000;
 const OPEN = "Anyone";
 
 export function Spaces({ session }: { session: Session }) {
-  const visit = (field: (name: string) => string) => {
-    location.hash = `spaces/${wholeNumber(field("space"), "A space's number")}`;
+  const found = useSignal<{ number: bigint; space: Space }[] | undefined>(undefined);
+  const find = async (field: (name: string) => string) => {
+    const words = field("space");
+    if (/^\d{1,18}$/.test(words)) location.hash = `spaces/${words}`;
+    else found.value = await findSpaces(session.connection.client, words, session.connection.once);
   };
   const create = (field: (name: string) => string) =>
     session.outbox.send({ kind: "createSpace", name: field("name"), open: field("who") === OPEN });
@@ -18,9 +21,15 @@ export function Spaces({ session }: { session: Session }) {
       <OwnSpaces session={session} />
       <div>
         <Card title="Find a space">
-          <Form button="Look" onSubmit={visit}>
-            <Field label="Its number" name="space" numeric />
+          <Form button="Look" onSubmit={find}>
+            <Field label="Its name or number" name="space" />
           </Form>
+          <ul class="lines" aria-label="Spaces found">
+            {found.value?.map(({ number, space }) => (
+              <Line key={String(number)} number={number} space={space} />
+            ))}
+          </ul>
+          {found.value?.length === 0 && <p role="status">None was found.</p>}
         </Card>
         <Card title="Start a space">
           <Form button="Start it" onSubmit={create}>
@@ -43,28 +52,29 @@ function OwnSpaces({ session }: { session: Session }) {
   }, [numbers.join()]);
   return (
     <Card title="Your spaces">
-      {roles.length === 0 && (
-        <p class="faint">You are in no space yet. Your co-op can tell you the number of its own.</p>
-      )}
+      {roles.length === 0 && <p class="faint">You are in no space yet. Look for your co-op's by its name.</p>}
       <ul class="lines">
-        {roles.map(({ space: number, role }) => {
-          const space = spaces.value.get(number);
-          return (
-            <li key={String(number)}>
-              <span class="grow">
-                <a href={`#spaces/${number}`}>
-                  <bdi>{space?.name || `Space ${number}`}</bdi>
-                </a>
-                <small>
-                  Space {String(number)}
-                  {space && ` · ${counted(space.members, "member")} · ${counted(space.posts, "post")}`}
-                </small>
-              </span>
-              <span class="tag">{role}</span>
-            </li>
-          );
-        })}
+        {roles.map(({ space: number, role }) => (
+          <Line key={String(number)} number={number} space={spaces.value.get(number)} role={role} />
+        ))}
       </ul>
     </Card>
+  );
+}
+
+function Line({ number, space, role }: { number: bigint; space: Space | undefined; role?: Role }) {
+  return (
+    <li>
+      <span class="grow">
+        <a href={`#spaces/${number}`}>
+          <bdi>{space?.name || `Space ${number}`}</bdi>
+        </a>
+        <small>
+          Space {String(number)}
+          {space && ` · ${counted(space.members, "member")} · ${counted(space.posts, "post")}`}
+        </small>
+      </span>
+      {role && <span class="tag">{role}</span>}
+    </li>
   );
 }

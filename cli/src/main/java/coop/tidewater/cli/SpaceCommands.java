@@ -1,5 +1,9 @@
 package coop.tidewater.cli;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import coop.tidewater.client.SpaceSearch;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.cli.user.CommandException;
@@ -50,6 +54,30 @@ final class SpaceCommands {
         acting.perform(new Operation.Invite(space, acting.wallet().account(account)));
     }
 
+    @Command(name = "remove", description = "As a moderator, remove a member, withdraw an invitation, or lift a ban.")
+    void remove(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space, @Parameters(paramLabel = "ACCOUNT") String account)
+            throws IOException {
+        acting.perform(new Operation.Expel(space, acting.wallet().account(account), false));
+    }
+
+    @Command(name = "ban", description = "As a moderator, remove someone and keep them out.")
+    void ban(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space, @Parameters(paramLabel = "ACCOUNT") String account)
+            throws IOException {
+        acting.perform(new Operation.Expel(space, acting.wallet().account(account), true));
+    }
+
+    @Command(name = "find", description = "List the largest spaces with these words in their name.")
+    void find(@Mixin Online online, @Parameters(paramLabel = "WORDS") String words) throws IOException {
+        try (Session session = online.open()) {
+            List<SpaceSearch.Found> found = SpaceSearch.find(session.client(), intact(words));
+            found.forEach(each -> online.home()
+                    .say("Space %d, \"%s\". Members: %d.".formatted(each.number(), Words.harmless(each.space().name()), each.space().members())));
+            if (found.isEmpty()) {
+                online.home().say("The node that was asked knows of none.");
+            }
+        }
+    }
+
     @Command(name = "role", description = "As an admin, change someone's role.")
     void role(
             @Mixin Acting acting,
@@ -64,12 +92,13 @@ final class SpaceCommands {
     void post(
             @Mixin Acting acting,
             @Parameters(paramLabel = SPACE) long space,
-            @Parameters(paramLabel = "TEXT") String text)
+            @Parameters(paramLabel = "TEXT") String text,
+            @Option(names = "--answer", paramLabel = "POST", description = "The post that this one answers.") @Nullable Long answered)
             throws IOException {
-        acting.perform(Operation.Publish.of(space, intact(text).getBytes(UTF_8)));
+        acting.perform(Operation.Publish.of(space, ((answered == null ? "" : ">>" + answered + "\n") + intact(text)).getBytes(UTF_8)));
     }
 
-    @Command(name = "erase", description = "Erase a post of your own.")
+    @Command(name = "erase", description = "Erase a post of your own, or any in a space that you moderate.")
     void erase(@Mixin Acting acting, @Parameters(paramLabel = "POST") long post) throws IOException {
         acting.perform(session -> session.client().erasureOf(post).join());
     }
@@ -83,7 +112,8 @@ final class SpaceCommands {
                             paramLabel = "N",
                             defaultValue = "10",
                             description = "How many posts (default: ${DEFAULT-VALUE}).")
-                    int count)
+                    int count,
+            @Option(names = "--from", paramLabel = "POST", description = "Begin at this post, and not at the newest.") @Nullable Long from)
             throws IOException {
         try (Session session = online.open()) {
             Space space = session.find(new Query.OfSpace(number), "space " + number);
@@ -96,9 +126,13 @@ final class SpaceCommands {
                                     space.members(),
                                     space.posts(),
                                     session.asOf()));
-            long next = space.newestPost();
+            space.listings().forEach(listing -> online.home().say("  " + AccountName.of(listing.account()) + (listing.isBan() ? " is banned" : " is invited")));
+            long next = from == null ? space.newestPost() : from;
             for (int shown = 0; shown < count && next != Post.NONE; shown++) {
                 WholePost whole = session.find(new Query.OfPost(next), "post " + next);
+                if (whole.post().space() != number) {
+                    throw new CommandException("post " + next + " is in space " + whole.post().space());
+                }
                 online.home().say("  " + describe(whole));
                 next = whole.post().previous();
             }

@@ -17,6 +17,7 @@ class MembersTest {
         try (var network = new SmallNetwork(folder)) {
             joinsByLinkAndIsPaidByRequest(network, folder);
             collectsTheRentOnce(network);
+            moderates(network);
             recovers(network);
             approvesARun(network, folder);
         }
@@ -43,6 +44,17 @@ class MembersTest {
         assertThat(network.succeeds("mandate collect alice carol --as bob")).contains("All that was due is paid");
         assertThat(network.succeeds("mandate collect alice --as alice")).contains("Nothing is due");
         assertThat(network.succeeds("mandate cancel Rent --as alice")).doesNotContain("may pay");
+    }
+
+    private static void moderates(SmallNetwork network) {
+        assertThat(network.succeeds("space find SQUARE")).contains("Space 0, \"Town square\"");
+        network.succeeds("space post 0 hello --as alice");
+        network.succeeds("space post 0 spam --answer 0 --as bob");
+        assertThat(network.succeeds("space read 0")).contains(">>0 spam");
+        network.succeeds("space erase 1 --as steward");
+        network.succeeds("space ban 0 bob --as steward");
+        assertThat(network.fails("space join 0 --as bob")).contains("banned");
+        assertThat(network.succeeds("space read 0 --from 0")).contains("1-95 is banned", "hello").doesNotContain("post 1");
     }
 
     private static void recovers(SmallNetwork network) {

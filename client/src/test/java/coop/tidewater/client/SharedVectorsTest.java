@@ -147,6 +147,7 @@ class SharedVectorsTest {
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
             case "invite" -> new Operation.Invite(2, 9);
             case "join" -> new Operation.Join(2);
+            case "expel" -> new Operation.Expel(2, 9, true);
             case "leave" -> new Operation.Leave(2);
             case "setRole" -> new Operation.SetRole(2, 9, Role.MODERATOR);
             case "post" -> Operation.Publish.ofBody(2, ("\5".repeat(Post.SALT_BYTES) + "hello").getBytes(UTF_8));

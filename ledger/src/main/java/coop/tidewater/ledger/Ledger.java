@@ -1,6 +1,8 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.protocol.state.Space;
+
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
@@ -361,6 +363,12 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
                         .flatMap(found -> coop(found.coop())
                                 .map(coop -> new Affiliation(
                                         found.coop(), coop.budget().weight())));
+    }
+
+    /** As certified, and with no proof. */
+    public Optional<Space> space(long number) {
+        LoadedState held = books;
+        return held == null ? Optional.empty() : held.state().certifiedSpace(number);
     }
 
     /** As certified; empty above the highest id. */

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.quota.Quota;
+
 import static coop.tidewater.ledger.Town.BALANCE;
 import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.STEWARD;
@@ -101,11 +103,10 @@ class LedgerRulesTest {
         expect(Verdict.DONE, 5, new Operation.Invite(space, 6));
         expect(Verdict.DONE, 5, new Operation.Leave(space));
         expect(Verdict.NOT_INVITED, 5, new Operation.Join(space));
-        expect(Verdict.LAST_ADMIN, 4, new Operation.Leave(space));
         expect(Verdict.LAST_ADMIN, 4, new Operation.SetRole(space, 4, Role.MEMBER));
         expect(Verdict.NO_SUCH_SPACE, 4, new Operation.Join(space + 1));
 
-        assertThat(Town.read(ledger, new Query.OfSpace(space))).contains(new Space("board", false, 1, 1, 0, Post.NONE));
+        assertThat(Town.read(ledger, new Query.OfSpace(space))).contains(new Space("board", false, 1, 1, 0, Post.NONE, List.of()));
     }
 
     @Test
@@ -121,15 +122,47 @@ class LedgerRulesTest {
     }
 
     @Test
-    void unwantedInvitationsAreBoundedAndBlockNoJoining() {
+    void unwantedInvitationsAreFewAndKeepNoOtherOut() {
         for (int space = 1; space <= Roles.MAX_INVITATIONS + 1; space++) {
-            expect(Verdict.DONE, 4, new Operation.CreateSpace("spam", false));
-            expect(
-                    space <= Roles.MAX_INVITATIONS ? Verdict.DONE : Verdict.TOO_MANY_INVITATIONS,
-                    4,
-                    new Operation.Invite(space, 5));
+            long host = space % 2 == 0 ? 4 : Town.operator(0);
+            expect(Verdict.DONE, host, new Operation.CreateSpace("spam", false));
+            expect(Verdict.DONE, host, new Operation.Invite(space, 5));
         }
+        assertThat(account(5).roles().bySpace().keySet()).as("none from another co-op").containsExactly(2L, 4L, 6L, 8L);
+        expect(Verdict.DONE, 5, new Operation.Join(Roles.MAX_INVITATIONS + 1));
+        expect(Verdict.DONE, 5, new Operation.Leave(1));
+        expect(Verdict.NOT_INVITED, 5, new Operation.Join(1));
+        expect(Verdict.DONE, 4, new Operation.Expel(2, 5, false));
+        expect(Verdict.NOT_INVITED, 5, new Operation.Join(2));
+    }
+
+    @Test
+    void aModeratorErasesAndBansThoseOfLowerRank() {
         expect(Verdict.DONE, 5, new Operation.Join(COMMONS));
+        expect(Verdict.NOT_A_MODERATOR, 5, new Operation.Expel(COMMONS, 3, true));
+        expect(Verdict.DONE, 1, new Operation.SetRole(COMMONS, 5, Role.MODERATOR));
+        expect(Verdict.OUTRANKED, 5, new Operation.Expel(COMMONS, 1, true));
+        expect(Verdict.DONE, 5, new Operation.Erase(0));
+        expect(Verdict.DONE, 3, new Operation.Leave(COMMONS));
+        long heldBytes = account(5).usage().of(Quota.MEMORY);
+        expect(Verdict.DONE, 5, new Operation.Expel(COMMONS, 3, true));
+        expect(Verdict.BANNED, 3, new Operation.Join(COMMONS));
+        expect(Verdict.NOT_IN_SPACE, 3, new Operation.Leave(COMMONS));
+        expect(Verdict.BANNED, 1, new Operation.Invite(COMMONS, 3));
+        assertThat(account(5).usage().of(Quota.MEMORY)).isGreaterThan(heldBytes);
+
+        expect(Verdict.DONE, 1, new Operation.Expel(COMMONS, 3, false));
+        expect(Verdict.DONE, 3, new Operation.Join(COMMONS));
+        assertThat(account(5).usage().of(Quota.MEMORY)).isEqualTo(heldBytes);
+    }
+
+    @Test
+    void theLastAdminCanLeaveAndAModeratorCanThenTakeOver() {
+        expect(Verdict.DONE, 1, new Operation.SetRole(COMMONS, 2, Role.MODERATOR));
+        expect(Verdict.NOT_AN_ADMIN, 2, new Operation.SetRole(COMMONS, 2, Role.ADMIN));
+        expect(Verdict.DONE, 1, new Operation.Leave(COMMONS));
+        expect(Verdict.NOT_AN_ADMIN, 3, new Operation.SetRole(COMMONS, 3, Role.ADMIN));
+        expect(Verdict.DONE, 2, new Operation.SetRole(COMMONS, 2, Role.ADMIN));
     }
 
     @Test
@@ -144,7 +177,7 @@ class LedgerRulesTest {
     }
 
     @Test
-    void postsChainBackAndOnlyTheirAuthorErasesThem() {
+    void postsChainBackAndNoOtherMemberErasesThem() {
         byte[] body = new byte[Post.MAX_TEXT_BYTES];
         long number = town.perform(ledger, 1, Operation.Publish.unsalted(COMMONS, body))
                 .created()
@@ -153,7 +186,7 @@ class LedgerRulesTest {
         assertThat(newest.text()).isEqualTo(body);
         assertThat(newest.post().previous()).isEqualTo(number - 1);
 
-        expect(Verdict.NOT_THE_AUTHOR, 1, new Operation.Erase(5));
+        expect(Verdict.NOT_THE_AUTHOR, 4, new Operation.Erase(5));
         expect(Verdict.DONE, 3, new Operation.Erase(5));
         expect(Verdict.ALREADY_ERASED, 3, new Operation.Erase(5));
         expect(Verdict.NO_SUCH_POST, 3, new Operation.Erase(number + 1));

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.state.Role;
+
 import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.COOP;
 import static coop.tidewater.ledger.Town.STEWARD;
@@ -194,6 +196,7 @@ class QuotasTest {
         long foundedSpaces = 1;
         long expected = (state.spaceList.size() - foundedSpaces) * Prices.SPACE_BYTES
                 + state.runList.stream().mapToLong(Prices::of).sum()
+                + state.spaceList.stream().mapToLong(space -> space.listings().size()).sum() * Prices.of(Role.INVITED)
                 + state.pageList.size() * Prices.NUMBER_PAGE_BYTES
                 + state.accountList.size() * Prices.ACCOUNT_BYTES
                 + state.accountList.stream()

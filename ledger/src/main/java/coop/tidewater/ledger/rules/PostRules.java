@@ -44,7 +44,7 @@ final class PostRules {
         return Outcome.creating(number);
     }
 
-    Verdict erase(ActingAccount author, Operation.Erase erase) {
+    Verdict erase(ActingAccount signer, Operation.Erase erase) {
         long number = erase.post();
         if (number >= posts.count()) {
             return Verdict.NO_SUCH_POST;
@@ -55,7 +55,7 @@ final class PostRules {
         if (post.isEmpty()) {
             return Verdict.AUTHORSHIP_UNPROVED;
         }
-        if (post.get().author() != author.number()) {
+        if (post.get().author() != signer.number() && !signer.account().moderates(post.get().space())) {
             return Verdict.NOT_THE_AUTHOR;
         }
         long record = Erasures.numberFor(number);

@@ -28,7 +28,8 @@ public final class Prices {
 
     private static final long RUN_BYTES = 352;
     private static final long ROLE_BYTES = 8;
-    private static final long INVITATION_BYTES = 16;
+    /** Or a ban. */
+    static final long INVITATION_BYTES = 16;
 
     /** Beside an action's own bytes: its length and its outcome. A post also has a record, two keys and its hash twice. */
     private static final long ENTRY_DISK_BYTES = 4;
@@ -157,6 +158,7 @@ public final class Prices {
                 of(RunRecord.begun(action.signer(), batch.run()));
             case Operation.CreateSpace _ -> SPACE_BYTES + ROLE_BYTES;
             case Operation.Invite _ -> INVITATION_BYTES;
+            case Operation.Expel expel -> expel.bans() ? INVITATION_BYTES : 0;
             case Operation.Join join -> signer.isIn(join.space()) ? 0 : ROLE_BYTES;
             default -> 0;
         };

@@ -299,6 +299,10 @@ public final class State implements Records {
                         anchor.header().timeMillis())));
     }
 
+    public Optional<Space> certifiedSpace(long number) {
+        return reading(() -> spaces.certifiedBytes(number)).map(bytes -> Decoder.whole(bytes, Space::decode));
+    }
+
     public Optional<Coop> certifiedCoop(long id) {
         return reading(() -> coops.certified(id));
     }

@@ -39,6 +39,12 @@ final class ExplorerApi {
         return scheduler;
     }
 
+    void findSpaces(Caller caller, Target target, Consumer<FullHttpResponse> reply) {
+        String name = target.text("name");
+        long from = target.parameter("from", 0);
+        caller.run(scheduler, () -> attempt(() -> Http.json(SpaceFinder.find(ledger, name, from))), reply);
+    }
+
     void graph(Caller caller, Target target, Consumer<FullHttpResponse> reply) {
         long firstSeat = target.parameter("first_seat", 0);
         caller.run(scheduler, () -> attempt(() -> Http.json(picture.from(firstSeat))), reply);

@@ -76,6 +76,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
             case "POST /v1/batch" -> askBatch(channel, target, binary, body);
             case "GET /v1/stream" -> WebSocket.open(channel, request, caller, frameWriter(target));
             case "GET /v1/feed" -> follow(channel, request, target);
+            case "GET /v1/spaces" -> gallery.findSpaces(caller, target, response -> finish(channel, response));
             case "GET /v1/graph" -> gallery.graph(caller, target, response -> finish(channel, response));
             default -> {
                 switch (method) {

@@ -37,6 +37,10 @@ final class Target {
         return values == null ? otherwise : number(values.getFirst());
     }
 
+    String text(String name) {
+        return url.parameters().getOrDefault(name, List.of("")).getFirst();
+    }
+
     /** The accounts and spaces that a feed is to follow. */
     long[] subjects() {
         return LongStream.concat(

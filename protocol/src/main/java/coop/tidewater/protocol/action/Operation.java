@@ -69,6 +69,7 @@ public sealed interface Operation {
             case 16 -> new SetFrozen(in.varint(), in.flag());
             case 17 -> PayBatch.decode(in);
             case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
+            case 34 -> new Expel(in.varint(), in.varint(), in.flag());
             case 40 -> new Attest(Reach.decode(in));
             case 30 -> new AddKey(NewKey.decode(in));
             case 31 -> new Vote(in.varint(), Motion.decode(in));
@@ -206,7 +207,15 @@ public sealed interface Operation {
         }
     }
 
-    /** An admin changes the role of someone who is in the space. */
+    /** A moderator takes away somebody's role or invitation. It sets a ban, or else lifts any. */
+    record Expel(long space, long member, boolean bans) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(34).varint(space).varint(member).flag(bans);
+        }
+    }
+
+    /** An admin changes the role of someone who is in the space. So may a moderator, while the space has no admin. */
     record SetRole(long space, long member, Role role) implements Operation {
         public SetRole {
             require(role.isInSpace(), "the role to give is member, moderator or admin");

@@ -19,11 +19,11 @@ public enum Verdict {
     ALREADY_IN_SPACE(7, "the member is already in the space"),
     NOT_IN_SPACE(8, "the member is not in the space"),
     NOT_AN_ADMIN(9, "only an admin of the space may change roles"),
-    NOT_A_MODERATOR(10, "only an admin or a moderator of the space may invite"),
-    LAST_ADMIN(11, "the space would be left without an admin"),
+    NOT_A_MODERATOR(10, "only an admin or a moderator of the space may invite, remove or ban"),
+    LAST_ADMIN(11, "the last admin may leave, but not step down"),
     TOO_MANY_SPACES(12, "the member is in as many spaces as is allowed"),
-    TOO_MANY_INVITATIONS(13, "the member holds as many invitations as is allowed"),
-    NOT_THE_AUTHOR(14, "only its author may erase a post"),
+    TOO_MANY_INVITATIONS(13, "the space lists as many bans and invitations as is allowed"),
+    NOT_THE_AUTHOR(14, "only its author, or a moderator of its space, may erase a post"),
     ALREADY_ERASED(15, "the post is already erased"),
     NOT_AN_OPERATOR(16, "only the operator of a node in the roster may do this"),
     KEY_HELD_BY_ROSTER(17, "an operator's key changes only by a proposal"),
@@ -55,7 +55,9 @@ public enum Verdict {
     NO_MANDATE(54, "no mandate allows that payment"),
     MANDATE_EXISTS(55, "the account has a mandate of that name already"),
     NOT_DUE(56, "the standing payment is not due in this month"),
-    PAYER_LOCKED(57, "the payer's account is frozen or locked");
+    PAYER_LOCKED(57, "the payer's account is frozen or locked"),
+    BANNED(58, "the member is banned from the space"),
+    OUTRANKED(59, "only an admin may remove a moderator, and nobody an admin");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -68,6 +68,10 @@ public record Account(
         return roleIn(space).filter(Role::isInSpace).isPresent();
     }
 
+    public boolean moderates(long space) {
+        return roleIn(space).filter(Role::moderates).isPresent();
+    }
+
     public Access accessAt(long timeMillis) {
         return extended.isEmpty() ? Access.of(key) : extended.get().at(timeMillis);
     }

@@ -23,6 +23,10 @@ public enum Role {
         return this != INVITED;
     }
 
+    public boolean moderates() {
+        return this == MODERATOR || this == ADMIN;
+    }
+
     int code() {
         return code;
     }

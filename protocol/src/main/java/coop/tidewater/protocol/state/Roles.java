@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.state;
 
+import java.util.Collections;
+
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.wire.Decoder;
@@ -74,6 +76,10 @@ public final class Roles {
 
     public int invitationCount() {
         return hosts.size();
+    }
+
+    public int invitationCountFrom(long host) {
+        return Collections.frequency(hosts.values(), host);
     }
 
     public int spaceCount() {

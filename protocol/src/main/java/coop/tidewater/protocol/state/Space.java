@@ -1,5 +1,8 @@
 package coop.tidewater.protocol.state;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.wire.Decoder;
@@ -13,14 +16,17 @@ import java.util.Optional;
  * @param open whether anyone may join without an invitation
  * @param members how many are in it, moderators and admins included
  * @param newestPost a post's number, or {@link Post#NONE}
+ * @param listings oldest first
  */
-public record Space(String name, boolean open, long members, long admins, long posts, long newestPost)
+public record Space(String name, boolean open, long members, long admins, long posts, long newestPost, List<Listing> listings)
         implements StateRecord {
     public static final int MAX_NAME_BYTES = 100;
+    /** Every block with a post to the space hashes them all. */
+    public static final int MAX_LISTINGS = 512;
 
     public static Space empty(String name, boolean open) {
         requireName(name);
-        return new Space(name, open, 0, 0, 0, Post.NONE);
+        return new Space(name, open, 0, 0, 0, Post.NONE, List.of());
     }
 
     public static void requireName(String name) {
@@ -33,7 +39,7 @@ public record Space(String name, boolean open, long members, long admins, long p
     public Space withRoleChange(Optional<Role> before, Optional<Role> after) {
         long newMembers = members - countAsMember(before) + countAsMember(after);
         long newAdmins = admins - countAsAdmin(before) + countAsAdmin(after);
-        return new Space(name, open, newMembers, newAdmins, posts, newestPost);
+        return new Space(name, open, newMembers, newAdmins, posts, newestPost, listings);
     }
 
     private static int countAsMember(Optional<Role> role) {
@@ -45,15 +51,25 @@ public record Space(String name, boolean open, long members, long admins, long p
     }
 
     public Space withPost(long post) {
-        return new Space(name, open, members, admins, posts + 1, post);
+        return new Space(name, open, members, admins, posts + 1, post, listings);
+    }
+
+    public Optional<Listing> listingOf(long account) {
+        return listings.stream().filter(listing -> listing.account() == account).findFirst();
+    }
+
+    public Space withListing(long account, Optional<Listing> listing) {
+        Stream<Listing> others = listings.stream().filter(other -> other.account() != account);
+        return new Space(name, open, members, admins, posts, newestPost, Stream.concat(others, listing.stream()).toList());
     }
 
     public static Space decode(Decoder in) {
-        return new Space(in.text(MAX_NAME_BYTES), in.flag(), in.varint(), in.varint(), in.varint(), in.varint() - 1);
+        return new Space(in.text(MAX_NAME_BYTES), in.flag(), in.varint(), in.varint(), in.varint(), in.varint() - 1, in.list(MAX_LISTINGS, Listing::decode));
     }
 
     @Override
     public void encode(Encoder out) {
         out.text(name).flag(open).varint(members).varint(admins).varint(posts).varint(newestPost + 1);
+        out.list(listings, Listing::encode);
     }
 }

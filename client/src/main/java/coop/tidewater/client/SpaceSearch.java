@@ -1,0 +1,81 @@
+package coop.tidewater.client;
+
+import java.util.Comparator;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.proof.Query;
+import java.util.Set;
+import coop.tidewater.protocol.state.Space;
+import java.nio.charset.StandardCharsets;
+import java.net.URI;
+
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.core.JacksonException;
+
+/** Finds spaces by a part of their name. Each that it gives is proved; that none is left out is only a node's word. It blocks. */
+public final class SpaceSearch {
+    private static final int MAX_FOUND = 20;
+    /** Enough for more spaces than the memory budgets hold, so that a liar cannot keep a search going. */
+    private static final int MAX_PAGES = 100;
+
+    private static final int MAX_ANSWER_BYTES = 4096;
+    private static final int TIMEOUT_SECONDS = 5;
+
+    public record Found(long number, Space space) {}
+
+    private SpaceSearch() {}
+
+    /** The largest come first. */
+    public static List<Found> find(LedgerClient client, String words) {
+        for (NodeClient node : client.nodes()) {
+            try {
+                return numbersFrom(node.endpoint(), words).stream()
+                        .flatMap(number -> client.readNewest(new Query.OfSpace(number)).join().value().stream()
+                                .map(space -> new Found(number, space)))
+                        .filter(found -> found.space.name().toLowerCase(Locale.ROOT).contains(words.toLowerCase(Locale.ROOT)))
+                        .sorted(Comparator.comparingLong((Found found) -> found.space.members()).reversed())
+                        .limit(MAX_FOUND)
+                        .toList();
+            } catch (CompletionException | JacksonException | IllegalArgumentException _) {
+                // The next node may do better.
+            }
+        }
+        throw new LedgerException(Problem.Code.UNREACHABLE, "no node answered the search");
+    }
+
+    private static Set<Long> numbersFrom(Endpoint node, String words) {
+        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        node.tls().ifPresent(builder::sslContext);
+        HttpClient http = builder.build();
+        try {
+            var numbers = new LinkedHashSet<Long>();
+            long from = 0;
+            for (int pages = 0; pages < MAX_PAGES && from >= 0; pages++) {
+                String path = "/v1/spaces?name=" + URLEncoder.encode(words, StandardCharsets.UTF_8) + "&from=" + from;
+                JsonNode page = JsonMapper.shared().readTree(get(http, node.uri(path)));
+                page.required("spaces").valueStream().limit(MAX_FOUND).forEach(number -> numbers.add(number.asLong()));
+                from = page.path("next").asLong(-1);
+            }
+            return numbers;
+        } finally {
+            http.shutdownNow();
+        }
+    }
+
+    private static byte[] get(HttpClient http, URI address) {
+        var body = HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_ANSWER_BYTES);
+        return http.sendAsync(HttpRequest.newBuilder(address).build(), body)
+                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()
+                .body();
+    }
+}

@@ -1,0 +1,45 @@
+package coop.tidewater.node.api;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import coop.tidewater.ledger.Ledger;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import coop.tidewater.protocol.state.Space;
+
+import java.util.Locale;
+
+/** Looks through the spaces' names. It keeps no index, so it costs nothing until somebody asks. */
+final class SpaceFinder {
+    /** As many as the workloads have, which takes some milliseconds. */
+    private static final int SPACES_PER_ANSWER = 1 << 15;
+
+    private static final int MAX_FOUND = 20;
+
+    private record Found(long number, long members) {}
+
+    private SpaceFinder() {}
+
+    /** The largest come first, since anyone can found a space with another's name. */
+    static ObjectNode find(Ledger ledger, String words, long from) {
+        String wanted = words.toLowerCase(Locale.ROOT);
+        var found = new ArrayList<Found>();
+        long number = from;
+        for (; number < from + SPACES_PER_ANSWER; number++) {
+            Optional<Space> space = ledger.space(number);
+            if (space.isEmpty()) {
+                break;
+            }
+            if (space.get().name().toLowerCase(Locale.ROOT).contains(wanted)) {
+                found.add(new Found(number, space.get().members()));
+            }
+        }
+        ObjectNode json = Json.object();
+        found.stream()
+                .sorted(Comparator.comparingLong(Found::members).reversed())
+                .limit(MAX_FOUND)
+                .mapToLong(Found::number)
+                .forEach(json.putArray("spaces")::add);
+        return ledger.space(number).isPresent() ? json.put("next", number) : json;
+    }
+}
