@@ -207,6 +207,11 @@ class HttpTest extends OverHttp {
                 assertFits(json(response.body()), schema, document);
             }
         }
+        assertThat(document.findParents("type"))
+                .filteredOn(schema -> schema.get("type").toString().contains("\"integer\"") && !schema.get("type").isObject())
+                .as("a generated client takes any other integer for 32 bits")
+                .isNotEmpty()
+                .allMatch(schema -> schema.has("format"));
         var submitted = post("/v1/actions", asJson(action)).join();
         assertFits(json(submitted.body()), document.at("/components/schemas/Receipt"), document);
         assertFits(json(get("/nowhere").body()), document.at("/components/schemas/Problem"), document);
