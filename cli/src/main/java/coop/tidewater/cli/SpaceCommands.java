@@ -1,15 +1,12 @@
 package coop.tidewater.cli;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import coop.tidewater.client.SpaceSearch;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.SpaceSearch;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
@@ -17,6 +14,8 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,13 +54,19 @@ final class SpaceCommands {
     }
 
     @Command(name = "remove", description = "As a moderator, remove a member, withdraw an invitation, or lift a ban.")
-    void remove(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space, @Parameters(paramLabel = "ACCOUNT") String account)
+    void remove(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Parameters(paramLabel = "ACCOUNT") String account)
             throws IOException {
         acting.perform(new Operation.Expel(space, acting.wallet().account(account), false));
     }
 
     @Command(name = "ban", description = "As a moderator, remove someone and keep them out.")
-    void ban(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space, @Parameters(paramLabel = "ACCOUNT") String account)
+    void ban(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Parameters(paramLabel = "ACCOUNT") String account)
             throws IOException {
         acting.perform(new Operation.Expel(space, acting.wallet().account(account), true));
     }
@@ -71,7 +76,11 @@ final class SpaceCommands {
         try (Session session = online.open()) {
             List<SpaceSearch.Found> found = SpaceSearch.find(session.client(), intact(words));
             found.forEach(each -> online.home()
-                    .say("Space %d, \"%s\". Members: %d.".formatted(each.number(), Words.harmless(each.space().name()), each.space().members())));
+                    .say("Space %d, \"%s\". Members: %d."
+                            .formatted(
+                                    each.number(),
+                                    Words.harmless(each.space().name()),
+                                    each.space().members())));
             if (found.isEmpty()) {
                 online.home().say("The node that was asked knows of none.");
             }
@@ -93,9 +102,11 @@ final class SpaceCommands {
             @Mixin Acting acting,
             @Parameters(paramLabel = SPACE) long space,
             @Parameters(paramLabel = "TEXT") String text,
-            @Option(names = "--answer", paramLabel = "POST", description = "The post that this one answers.") @Nullable Long answered)
+            @Option(names = "--answer", paramLabel = "POST", description = "The post that this one answers.") @Nullable
+                    Long answered)
             throws IOException {
-        acting.perform(Operation.Publish.of(space, ((answered == null ? "" : ">>" + answered + "\n") + intact(text)).getBytes(UTF_8)));
+        acting.perform(Operation.Publish.of(
+                space, ((answered == null ? "" : ">>" + answered + "\n") + intact(text)).getBytes(UTF_8)));
     }
 
     @Command(name = "erase", description = "Erase a post of your own, or any in a space that you moderate.")
@@ -113,7 +124,9 @@ final class SpaceCommands {
                             defaultValue = "10",
                             description = "How many posts (default: ${DEFAULT-VALUE}).")
                     int count,
-            @Option(names = "--from", paramLabel = "POST", description = "Begin at this post, and not at the newest.") @Nullable Long from)
+            @Option(names = "--from", paramLabel = "POST", description = "Begin at this post, and not at the newest.")
+                    @Nullable
+                    Long from)
             throws IOException {
         try (Session session = online.open()) {
             Space space = session.find(new Query.OfSpace(number), "space " + number);
@@ -126,12 +139,16 @@ final class SpaceCommands {
                                     space.members(),
                                     space.posts(),
                                     session.asOf()));
-            space.listings().forEach(listing -> online.home().say("  " + AccountName.of(listing.account()) + (listing.isBan() ? " is banned" : " is invited")));
+            space.listings()
+                    .forEach(listing -> online.home()
+                            .say("  " + AccountName.of(listing.account())
+                                    + (listing.isBan() ? " is banned" : " is invited")));
             long next = from == null ? space.newestPost() : from;
             for (int shown = 0; shown < count && next != Post.NONE; shown++) {
                 WholePost whole = session.find(new Query.OfPost(next), "post " + next);
                 if (whole.post().space() != number) {
-                    throw new CommandException("post " + next + " is in space " + whole.post().space());
+                    throw new CommandException(
+                            "post " + next + " is in space " + whole.post().space());
                 }
                 online.home().say("  " + describe(whole));
                 next = whole.post().previous();

@@ -54,7 +54,9 @@ class MembersTest {
         network.succeeds("space erase 1 --as steward");
         network.succeeds("space ban 0 bob --as steward");
         assertThat(network.fails("space join 0 --as bob")).contains("banned");
-        assertThat(network.succeeds("space read 0 --from 0")).contains("1-95 is banned", "hello").doesNotContain("post 1");
+        assertThat(network.succeeds("space read 0 --from 0"))
+                .contains("1-95 is banned", "hello")
+                .doesNotContain("post 1");
     }
 
     private static void recovers(SmallNetwork network) {

@@ -1,25 +1,24 @@
 package coop.tidewater.client;
 
-import java.util.Comparator;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.LinkedHashSet;
-import java.util.List;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
-import java.util.Set;
 import coop.tidewater.protocol.state.Space;
-import java.nio.charset.StandardCharsets;
 import java.net.URI;
-
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Finds spaces by a part of their name. Each that it gives is proved; that none is left out is only a node's word. It blocks. */
 public final class SpaceSearch {
@@ -41,8 +40,10 @@ public final class SpaceSearch {
                 return numbersFrom(node.endpoint(), words).stream()
                         .flatMap(number -> client.readNewest(new Query.OfSpace(number)).join().value().stream()
                                 .map(space -> new Found(number, space)))
-                        .filter(found -> found.space.name().toLowerCase(Locale.ROOT).contains(words.toLowerCase(Locale.ROOT)))
-                        .sorted(Comparator.comparingLong((Found found) -> found.space.members()).reversed())
+                        .filter(found ->
+                                found.space.name().toLowerCase(Locale.ROOT).contains(words.toLowerCase(Locale.ROOT)))
+                        .sorted(Comparator.comparingLong((Found found) -> found.space.members())
+                                .reversed())
                         .limit(MAX_FOUND)
                         .toList();
             } catch (CompletionException | JacksonException | IllegalArgumentException _) {

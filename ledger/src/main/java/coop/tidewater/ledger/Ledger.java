@@ -1,8 +1,6 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
-import coop.tidewater.protocol.state.Space;
-
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
@@ -39,6 +37,7 @@ import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;

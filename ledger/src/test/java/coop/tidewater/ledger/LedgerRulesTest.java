@@ -1,7 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.quota.Quota;
-
 import static coop.tidewater.ledger.Town.BALANCE;
 import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.STEWARD;
@@ -20,6 +18,7 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Post;
@@ -106,7 +105,8 @@ class LedgerRulesTest {
         expect(Verdict.LAST_ADMIN, 4, new Operation.SetRole(space, 4, Role.MEMBER));
         expect(Verdict.NO_SUCH_SPACE, 4, new Operation.Join(space + 1));
 
-        assertThat(Town.read(ledger, new Query.OfSpace(space))).contains(new Space("board", false, 1, 1, 0, Post.NONE, List.of()));
+        assertThat(Town.read(ledger, new Query.OfSpace(space)))
+                .contains(new Space("board", false, 1, 1, 0, Post.NONE, List.of()));
     }
 
     @Test
@@ -128,7 +128,9 @@ class LedgerRulesTest {
             expect(Verdict.DONE, host, new Operation.CreateSpace("spam", false));
             expect(Verdict.DONE, host, new Operation.Invite(space, 5));
         }
-        assertThat(account(5).roles().bySpace().keySet()).as("none from another co-op").containsExactly(2L, 4L, 6L, 8L);
+        assertThat(account(5).roles().bySpace().keySet())
+                .as("none from another co-op")
+                .containsExactly(2L, 4L, 6L, 8L);
         expect(Verdict.DONE, 5, new Operation.Join(Roles.MAX_INVITATIONS + 1));
         expect(Verdict.DONE, 5, new Operation.Leave(1));
         expect(Verdict.NOT_INVITED, 5, new Operation.Join(1));

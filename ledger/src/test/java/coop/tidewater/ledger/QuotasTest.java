@@ -1,7 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.state.Role;
-
 import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.COOP;
 import static coop.tidewater.ledger.Town.STEWARD;
@@ -22,6 +20,7 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -196,7 +195,10 @@ class QuotasTest {
         long foundedSpaces = 1;
         long expected = (state.spaceList.size() - foundedSpaces) * Prices.SPACE_BYTES
                 + state.runList.stream().mapToLong(Prices::of).sum()
-                + state.spaceList.stream().mapToLong(space -> space.listings().size()).sum() * Prices.of(Role.INVITED)
+                + state.spaceList.stream()
+                                .mapToLong(space -> space.listings().size())
+                                .sum()
+                        * Prices.of(Role.INVITED)
                 + state.pageList.size() * Prices.NUMBER_PAGE_BYTES
                 + state.accountList.size() * Prices.ACCOUNT_BYTES
                 + state.accountList.stream()

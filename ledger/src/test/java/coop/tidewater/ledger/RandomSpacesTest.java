@@ -1,25 +1,24 @@
 package coop.tidewater.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import coop.tidewater.ledger.rules.LedgerRules;
 import java.util.List;
 import java.util.Map;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.ledger.rules.Prices;
-import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.state.Role;
-import java.util.Set;
-import coop.tidewater.protocol.action.Verdict;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Random moves in one closed space, by members of several co-ops, against a table of where everybody stands. */
@@ -57,17 +56,28 @@ class RandomSpacesTest {
             for (int step = 0; step < 400; step++) {
                 long signer = PEOPLE.get(random.nextInt(PEOPLE.size()));
                 Operation operation = anyOperation(random);
-                Action action = town.unsigned(signer, Town.keyOf(signer).publicKey(), town.nextNumber(signer), 0, operation);
+                Action action =
+                        town.unsigned(signer, Town.keyOf(signer).publicKey(), town.nextNumber(signer), 0, operation);
                 Outcome outcome = rules.apply(action).orElseThrow();
-                assertThat(outcome.succeeded()).as("%s of seed %d, with %s", action, seed, model).isEqualTo(perform(signer, operation));
+                assertThat(outcome.succeeded())
+                        .as("%s of seed %d, with %s", action, seed, model)
+                        .isEqualTo(perform(signer, operation));
                 seen.add(outcome.verdict());
                 long priceOfPeople = model.values().stream()
-                        .mapToLong(standing -> standing == Standing.OUTSIDE ? 0 : Prices.of(standing.compareTo(Standing.MEMBER) < 0 ? Role.INVITED : Role.MEMBER))
+                        .mapToLong(standing -> standing == Standing.OUTSIDE
+                                ? 0
+                                : Prices.of(standing.compareTo(Standing.MEMBER) < 0 ? Role.INVITED : Role.MEMBER))
                         .sum();
                 assertThat(heldBytes(state)).isEqualTo(foundedBytes + Prices.SPACE_BYTES + priceOfPeople);
             }
         }
-        assertThat(seen).contains(Verdict.BANNED, Verdict.OUTRANKED, Verdict.LAST_ADMIN, Verdict.NOT_THE_AUTHOR, Verdict.NOT_INVITED);
+        assertThat(seen)
+                .contains(
+                        Verdict.BANNED,
+                        Verdict.OUTRANKED,
+                        Verdict.LAST_ADMIN,
+                        Verdict.NOT_THE_AUTHOR,
+                        Verdict.NOT_INVITED);
     }
 
     private Operation anyOperation(Random random) {
@@ -90,7 +100,9 @@ class RandomSpacesTest {
         int admins = Collections.frequency(model.values(), Standing.ADMIN);
         return switch (operation) {
             case Operation.Invite(long _, long guest) ->
-                moderates && List.of(Standing.OUTSIDE, Standing.INVITED).contains(model.get(guest)) && set(guest, Standing.INVITED);
+                moderates
+                        && List.of(Standing.OUTSIDE, Standing.INVITED).contains(model.get(guest))
+                        && set(guest, Standing.INVITED);
             case Operation.Join _ -> own == Standing.INVITED && set(signer, Standing.MEMBER);
             case Operation.Leave _ -> own.compareTo(Standing.INVITED) >= 0 && set(signer, Standing.OUTSIDE);
             case Operation.SetRole(long _, long member, Role role) ->
@@ -99,7 +111,9 @@ class RandomSpacesTest {
                         && !(admins == 1 && member == signer && role != Role.ADMIN)
                         && set(member, Standing.valueOf(role.name()));
             case Operation.Expel(long _, long member, boolean bans) ->
-                moderates && model.get(member).compareTo(own) < 0 && set(member, bans ? Standing.BANNED : Standing.OUTSIDE);
+                moderates
+                        && model.get(member).compareTo(own) < 0
+                        && set(member, bans ? Standing.BANNED : Standing.OUTSIDE);
             case Operation.Publish _ -> own.compareTo(Standing.MEMBER) >= 0 && authors.add(signer);
             case Operation.Erase erase -> {
                 int place = (int) erase.post() - Town.OLD_POSTS;
@@ -115,6 +129,8 @@ class RandomSpacesTest {
     }
 
     private static long heldBytes(NaiveState state) {
-        return state.coopList.stream().mapToLong(coop -> coop.usage().of(Quota.MEMORY)).sum();
+        return state.coopList.stream()
+                .mapToLong(coop -> coop.usage().of(Quota.MEMORY))
+                .sum();
     }
 }

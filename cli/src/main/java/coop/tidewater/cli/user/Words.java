@@ -93,7 +93,8 @@ public final class Words {
                 "invites " + AccountName.of(invite.member()) + " to space " + invite.space();
             case Operation.Join join -> "joins space " + join.space();
             case Operation.Expel expel ->
-                (expel.bans() ? "bans " : "removes, and lifts any ban of, ") + AccountName.of(expel.member()) + " from space " + expel.space();
+                (expel.bans() ? "bans " : "removes, and lifts any ban of, ") + AccountName.of(expel.member())
+                        + " from space " + expel.space();
             case Operation.Leave leave -> "leaves space " + leave.space();
             case Operation.SetRole set ->
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();

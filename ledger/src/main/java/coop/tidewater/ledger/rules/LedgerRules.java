@@ -122,7 +122,8 @@ public final class LedgerRules {
             case Operation.CreateSpace(String name, boolean open) -> spaces.create(signer, name, open);
             case Operation.Invite(long space, long member) -> Outcome.of(spaces.invite(signer, space, member));
             case Operation.Join(long space) -> Outcome.of(spaces.join(signer, space));
-            case Operation.Expel(long space, long member, boolean bans) -> Outcome.of(spaces.expel(signer, space, member, bans));
+            case Operation.Expel(long space, long member, boolean bans) ->
+                Outcome.of(spaces.expel(signer, space, member, bans));
             case Operation.Leave(long space) -> Outcome.of(spaces.leave(signer, space));
             case Operation.SetRole(long space, long member, Role role) ->
                 Outcome.of(spaces.setRole(signer, space, member, role));

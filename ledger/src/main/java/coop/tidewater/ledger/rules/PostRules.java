@@ -55,7 +55,8 @@ final class PostRules {
         if (post.isEmpty()) {
             return Verdict.AUTHORSHIP_UNPROVED;
         }
-        if (post.get().author() != signer.number() && !signer.account().moderates(post.get().space())) {
+        if (post.get().author() != signer.number()
+                && !signer.account().moderates(post.get().space())) {
             return Verdict.NOT_THE_AUTHOR;
         }
         long record = Erasures.numberFor(number);

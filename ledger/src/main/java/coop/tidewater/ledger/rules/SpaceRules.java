@@ -1,10 +1,9 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.state.Listing;
-
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.Space;
@@ -52,7 +51,8 @@ final class SpaceRules {
         if (isBanned(guest, space)) {
             return Verdict.BANNED;
         }
-        // Only those who answer to the guest's own co-op get to write in the guest's account. Any other invitation is as
+        // Only those who answer to the guest's own co-op get to write in the guest's account. Any other invitation is
+        // as
         // good, but the guest must hear of it from the host. So none can be used to pester, or to keep another out.
         Roles others = account.get().roles().without(space);
         boolean isShown = host.account().coop() == account.get().coop()
@@ -75,7 +75,10 @@ final class SpaceRules {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         Role rank = moderator.account().roleIn(space).orElseThrow();
-        if (account.get().roleIn(space).filter(role -> role.compareTo(rank) >= 0).isPresent()) {
+        if (account.get()
+                .roleIn(space)
+                .filter(role -> role.compareTo(rank) >= 0)
+                .isPresent()) {
             return Verdict.OUTRANKED;
         }
         return bans
@@ -136,7 +139,8 @@ final class SpaceRules {
 
     private Verdict list(ActingAccount moderator, long space, Listing listing) {
         Space found = spaces.get(space).orElseThrow();
-        if (found.listings().size() >= Space.MAX_LISTINGS && found.listingOf(listing.account()).isEmpty()) {
+        if (found.listings().size() >= Space.MAX_LISTINGS
+                && found.listingOf(listing.account()).isEmpty()) {
             return Verdict.TOO_MANY_INVITATIONS;
         }
         changeRole(moderator, listing.account(), space, Optional.empty());
@@ -166,12 +170,20 @@ final class SpaceRules {
     }
 
     private boolean isBanned(long account, long space) {
-        return spaces.get(space).orElseThrow().listingOf(account).filter(Listing::isBan).isPresent();
+        return spaces.get(space)
+                .orElseThrow()
+                .listingOf(account)
+                .filter(Listing::isBan)
+                .isPresent();
     }
 
     private boolean isInOrInvited(ActingAccount member, long space) {
         return member.account().roleIn(space).isPresent()
-                || spaces.get(space).orElseThrow().listingOf(member.number()).filter(listing -> !listing.isBan()).isPresent();
+                || spaces.get(space)
+                        .orElseThrow()
+                        .listingOf(member.number())
+                        .filter(listing -> !listing.isBan())
+                        .isPresent();
     }
 
     private static boolean holds(ActingAccount signer, long space, Role role) {

@@ -1,13 +1,12 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.state.Space;
 import java.util.ArrayList;
 import java.util.Comparator;
-import coop.tidewater.ledger.Ledger;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import coop.tidewater.protocol.state.Space;
-
 import java.util.Locale;
+import java.util.Optional;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Looks through the spaces' names. It keeps no index, so it costs nothing until somebody asks. */
 final class SpaceFinder {

@@ -208,7 +208,8 @@ class HttpTest extends OverHttp {
             }
         }
         assertThat(document.findParents("type"))
-                .filteredOn(schema -> schema.get("type").toString().contains("\"integer\"") && !schema.get("type").isObject())
+                .filteredOn(schema -> schema.get("type").toString().contains("\"integer\"")
+                        && !schema.get("type").isObject())
                 .as("a generated client takes any other integer for 32 bits")
                 .isNotEmpty()
                 .allMatch(schema -> schema.has("format"));

@@ -1,14 +1,13 @@
 package coop.tidewater.protocol.state;
 
-import java.util.List;
-import java.util.stream.Stream;
-
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A group. Who is in it is kept in the members' accounts; its posts are a chain that runs back from the newest.
@@ -18,7 +17,8 @@ import java.util.Optional;
  * @param newestPost a post's number, or {@link Post#NONE}
  * @param listings oldest first
  */
-public record Space(String name, boolean open, long members, long admins, long posts, long newestPost, List<Listing> listings)
+public record Space(
+        String name, boolean open, long members, long admins, long posts, long newestPost, List<Listing> listings)
         implements StateRecord {
     public static final int MAX_NAME_BYTES = 100;
     /** Every block with a post to the space hashes them all. */
@@ -60,11 +60,25 @@ public record Space(String name, boolean open, long members, long admins, long p
 
     public Space withListing(long account, Optional<Listing> listing) {
         Stream<Listing> others = listings.stream().filter(other -> other.account() != account);
-        return new Space(name, open, members, admins, posts, newestPost, Stream.concat(others, listing.stream()).toList());
+        return new Space(
+                name,
+                open,
+                members,
+                admins,
+                posts,
+                newestPost,
+                Stream.concat(others, listing.stream()).toList());
     }
 
     public static Space decode(Decoder in) {
-        return new Space(in.text(MAX_NAME_BYTES), in.flag(), in.varint(), in.varint(), in.varint(), in.varint() - 1, in.list(MAX_LISTINGS, Listing::decode));
+        return new Space(
+                in.text(MAX_NAME_BYTES),
+                in.flag(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint() - 1,
+                in.list(MAX_LISTINGS, Listing::decode));
     }
 
     @Override
