@@ -23,6 +23,7 @@ final class Chunks implements Responder {
     private Encoder chunk = new Encoder();
     private long remaining;
 
+    /** @param afterLast must flush */
     Chunks(Channel channel, Format format, Function<ByteBuf, Object> wrap, long count, Runnable afterLast) {
         this.channel = channel;
         this.format = format;
@@ -44,7 +45,7 @@ final class Chunks implements Responder {
     public void write(Ticket ticket, Response response) {
         format.write(ticket, response, chunk);
         if (--remaining == 0) {
-            flush();
+            writeChunk();
             afterLast.run();
         } else if (chunk.size() >= CHUNK_BYTES) {
             flush();
@@ -59,9 +60,14 @@ final class Chunks implements Responder {
     @Override
     public void flush() {
         if (chunk.size() > 0) {
-            ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
-            chunk = new Encoder(); // Nobody would count a buffer that an idle connection kept.
-            channel.writeAndFlush(wrap.apply(bytes));
+            writeChunk();
+            channel.flush();
         }
+    }
+
+    private void writeChunk() {
+        ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
+        chunk = new Encoder(); // Nobody would count a buffer that an idle connection kept.
+        channel.write(wrap.apply(bytes));
     }
 }

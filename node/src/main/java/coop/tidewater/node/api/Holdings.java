@@ -1,7 +1,6 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.replica.host.FairShare;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Who holds how much of something that can be taken back, along paths of {@link FairShare}s. */
 final class Holdings<T> {
-    private static final Comparator<Node<?>> LARGEST_THEN_STALEST = Comparator.<Node<?>>comparingDouble(
-                    node -> -node.amount / node.share.weight())
-            .thenComparingLong(node -> node.changed);
-
-    private static final class Node<T> {
+    private static final class Node<T> implements Comparable<Node<T>> {
         final @Nullable Node<T> parent;
         final FairShare share;
         final Map<Object, Node<T>> children = new HashMap<>(2);
-        final TreeSet<Node<T>> order = new TreeSet<>(LARGEST_THEN_STALEST);
+        final TreeSet<Node<T>> order = new TreeSet<>();
 
         @Nullable
         T holder;
@@ -30,6 +25,13 @@ final class Holdings<T> {
         Node(@Nullable Node<T> parent, FairShare share) {
             this.parent = parent;
             this.share = share;
+        }
+
+        /** The largest first, and then the stalest. */
+        @Override
+        public int compareTo(Node<T> other) {
+            int bySize = Double.compare(other.amount * share.weight(), amount * other.share.weight());
+            return bySize != 0 ? bySize : Long.compare(changed, other.changed);
         }
     }
 

@@ -124,7 +124,8 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         List<Request.Tagged> requests = binary ? Request.Tagged.decodeAll(body) : JsonRequests.batch(body);
         require(!requests.isEmpty(), "the batch is empty");
         var format = binary ? Chunks.frames(frameWriter(target)) : Chunks.jsonLines();
-        channel.writeAndFlush(Http.chunked(binary ? Http.BINARY : Http.JSON_LINES));
+        // The head leaves with the first answer, so that a device's read takes one record and one packet.
+        channel.write(Http.chunked(binary ? Http.BINARY : Http.JSON_LINES));
         caller.respondWith(new Chunks(
                 channel,
                 format,
