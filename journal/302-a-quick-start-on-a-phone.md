@@ -18,7 +18,7 @@ Held to two cores, the last row's first two figures were 1,211 and 1,080. So the
 2. The chain of rosters is kept too, and its signatures are not checked again: whoever can write that store can also change the network id beside it.
 3. I expected that to be all, and the second visit was then no quicker than the first. A profile showed three tables of multiples that @noble builds on first use, and the first call of `Intl`. The page now does without them.
 
-**Left.** After 50 changes a first visit fetches 2.8 MB and checks 50 certificates. Sending only what changed in a roster would remove most of the bytes, and one aggregate check perhaps half of the time.
+**Left.** After 50 changes a first visit fetches 2.8 MB and checks 50 certificates. Sending only what changed in a roster would remove most of the bytes, and one aggregate check perhaps half of the time. ([432](432-a-first-visit-after-many-rosters.md))
 
 **Open pages.** A page now waits half as long as it has been left alone. In two minutes it made 10 reads, against 78, and none needs a preflight. Opening it no longer has the node search its
 blocks for a statement, unless the account has changed. A read on a kept connection without TLS cost a real node 35 µs (60,000 of them, by its processor time), and is about 1.3 KB with 2 million accounts.

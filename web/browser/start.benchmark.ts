@@ -11,7 +11,7 @@ import { rosterHash } from "../src/blocks.ts";
 import { Frame } from "../src/frames.ts";
 import { pause, type Roster, supermajority, toHex } from "../src/index.ts";
 import { concat } from "../src/wire.ts";
-import { Federation, KEY, rosterOf, upTo } from "../test/federation.ts";
+import { editOf, Federation, KEY, rosterOf, upTo } from "../test/federation.ts";
 import { PAGE_ON_DISK } from "./network.ts";
 
 const SEATS = 300;
@@ -60,7 +60,8 @@ class StandIn {
     this.#rosterFrames = upTo(changes).map((epoch) => {
       const next = rosterAt(epoch + 1);
       const header = this.coops.header({ epoch: BigInt(epoch), height: next.epoch, nextRoster: rosterHash(next) });
-      return Frame.encode({ kind: "nextEpoch", change: { last: this.#certify(header, rosterAt(epoch)), next } });
+      const last = this.#certify(header, rosterAt(epoch));
+      return Frame.encode({ kind: "nextEpoch", edit: editOf(rosterAt(epoch), { last, next }) });
     });
     this.#rosterFrames.unshift(Frame.encode({ kind: "genesis", genesis: this.coops.genesis }));
   }

@@ -60,6 +60,17 @@ export type CertifiedHeader = Decoded<typeof CertifiedHeader>;
 export const EpochChange = record({ last: CertifiedHeader, next: Roster });
 export type EpochChange = Decoded<typeof EpochChange>;
 
+/** An `EpochChange` for whoever holds the ending roster. `vacated` are the ids of the seats that do not stay as they are. */
+export const EpochEdit = record({ last: CertifiedHeader, version: varint, vacated: list(varint), seated: list(Seat) });
+export type EpochEdit = Decoded<typeof EpochEdit>;
+
+export function applyEdit(ending: Roster, { last, version, vacated, seated }: EpochEdit): EpochChange {
+  const gone = new Set(vacated);
+  const seats = [...ending.seats.filter(({ id }) => !gone.has(id)), ...seated];
+  seats.sort((left, right) => Number(left.id - right.id));
+  return { last, next: { epoch: ending.epoch + 1n, version, seats } };
+}
+
 export const Anchor = record({ header: Header, certificate: optional(Certificate) });
 export type Anchor = Decoded<typeof Anchor>;
 

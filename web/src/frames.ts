@@ -1,5 +1,5 @@
 /** What a client and a node say to each other (PROTOCOL.md, section 7). */
-import { Anchor, EpochChange, Genesis } from "./blocks.ts";
+import { Anchor, EpochEdit, Genesis } from "./blocks.ts";
 import { Hash } from "./crypto.ts";
 import { LineChain, LinePage } from "./lines.ts";
 import { Question, StateProof } from "./queries.ts";
@@ -53,7 +53,7 @@ export type Reply = Decoded<typeof Reply>;
 
 export const Frame = union({
   genesis: [1, { genesis: Genesis }],
-  nextEpoch: [2, { change: EpochChange }],
+  nextEpoch: [2, { edit: EpochEdit }],
   at: [3, { anchor: Anchor }],
   reply: [4, { tag: varint, reply: Reply }],
   taken: [5, { tag: varint }],

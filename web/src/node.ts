@@ -1,4 +1,4 @@
-import type { Anchor } from "./blocks.ts";
+import { type Anchor, applyEdit } from "./blocks.ts";
 import type { Try } from "./failover.ts";
 import { Frame, type Reply, type Request, TaggedRequest } from "./frames.ts";
 import { Setback } from "./setback.ts";
@@ -85,8 +85,10 @@ export class NodeLink {
   }
 
   /** Known epochs are skipped, or a node could keep us checking their signatures. */
-  async #learn({ change }: Frame & { kind: "nextEpoch" }): Promise<void> {
-    if (change.next.epoch >= this.verifier.knownRosters) await this.verifier.learnEpoch(change);
+  async #learn({ edit }: Frame & { kind: "nextEpoch" }): Promise<void> {
+    const { epoch } = edit.last.header;
+    if (epoch + 1n < this.verifier.knownRosters) return;
+    await this.verifier.learnEpoch(applyEdit(this.verifier.roster(epoch), edit));
   }
 
   async #fetch(path: string, options: RequestInit): Promise<Response> {

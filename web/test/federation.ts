@@ -1,4 +1,5 @@
 /** A whole network's secret keys in one place, so that tests can have anything certified, true or not. */
+import { isDeepStrictEqual } from "node:util";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { type Action, actionId, type Operation, Outcome, Post, SALT_BYTES, signAction } from "../src/actions.ts";
@@ -6,12 +7,14 @@ import {
   blockHash,
   type CertifiedHeader,
   type EpochChange,
+  type EpochEdit,
   type Genesis,
   genesisHeader,
   type Header,
   networkId,
   type Roster,
   rosterHash,
+  type Seat,
   supermajority,
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
@@ -29,6 +32,13 @@ export const upTo = (count: number) => [...Array(count).keys()];
 
 const { G2, fields, shortSignatures } = bls12_381;
 const secretOf = (id: bigint) => fields.Fr.create(bytesToNumberBE(labelledHash(`block key ${id}`)));
+
+/** The change as a node sends it. */
+export function editOf(ending: Roster, { last, next }: EpochChange): EpochEdit {
+  const notIn = (roster: Roster) => (seat: Seat) => !roster.seats.some((other) => isDeepStrictEqual(other, seat));
+  const vacated = ending.seats.filter(notIn(next)).map(({ id }) => id);
+  return { last, version: next.version, vacated, seated: next.seats.filter(notIn(ending)) };
+}
 
 export function rosterOf(epoch: bigint, ids: number[]): Roster {
   const seats = ids.map(BigInt).map((id) => ({

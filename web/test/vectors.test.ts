@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
-import { Anchor, EpochChange, Genesis } from "../src/blocks.ts";
+import { Anchor, applyEdit, EpochEdit, Genesis } from "../src/blocks.ts";
 import {
   Malformed,
   parseAccountName,
@@ -79,7 +79,7 @@ type Found = boolean | Coop | RunRecord | Account | Space | WholePost | Governan
 each("answers", async ({ given, query, minPosition }) => {
   const verifier = Verifier.of(vectors.network);
   await verifier.learnGenesis(decode(Genesis, fromHex(vectors.genesis)));
-  await verifier.learnEpoch(decode(EpochChange, fromHex(vectors.epochChange)));
+  await verifier.learnEpoch(applyEdit(verifier.roster(0n), decode(EpochEdit, fromHex(vectors.epochEdit))));
   const { proof, anchor } = decode(record({ proof: StateProof, anchor: Anchor }), fromHex(given));
   const question = decode(Question, fromHex(query));
   return summary(verifier.checkAnswer(queryOf(question), proof, anchor, BigInt(minPosition)).value);

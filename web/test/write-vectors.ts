@@ -1,14 +1,22 @@
 /** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
 import { writeFileSync } from "node:fs";
 import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
-import { Anchor, type Certificate, EpochChange, Genesis, genesisHeader, type Header } from "../src/blocks.ts";
+import {
+  Anchor,
+  type Certificate,
+  EpochChange,
+  EpochEdit,
+  Genesis,
+  genesisHeader,
+  type Header,
+} from "../src/blocks.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
 import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
-import { Federation, KEY, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
+import { editOf, Federation, KEY, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
 
 const REJECTED = "rejected";
@@ -276,6 +284,7 @@ const vectors = {
   network: toHex(coops.network),
   genesis: toHex(Genesis.encode(coops.genesis)),
   epochChange: toHex(EpochChange.encode(change)),
+  epochEdit: toHex(EpochEdit.encode(editOf(coops.genesis.roster, change))),
   seed: toHex(SEED),
   verdicts: { ...VERDICTS },
   varints: [

@@ -11,7 +11,8 @@ function oneOf(r, shapes) {
 }
 
 const seat = (r) => ({ id: r.varint(), nodeKey: r.hex(), blockKey: r.hex(96), operatorKey: r.hex(), address: r.text() });
-const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), version: r.varint(), seats: r.list(seat) }));
+const keptSeat = (r) => r.withBytes(() => seat(r));
+const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), version: r.varint(), seats: r.list(keptSeat) }));
 const candidate = (r) => ({ seat: seat(r), possession: r.hex(48) });
 
 export const genesis = (r) =>
@@ -217,7 +218,7 @@ const reply = (r) =>
 export const frame = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'genesis', genesis: genesis(r) }),
-    2: () => ({ kind: 'nextEpoch', ...certified(r), next: roster(r) }),
+    2: () => ({ kind: 'nextEpoch', ...certified(r), version: r.varint(), vacated: r.list(() => r.varint()), seated: r.list(keptSeat) }),
     3: () => ({ kind: 'at', header: header(r), certificate: r.optional(certificate) }),
     4: () => ({ kind: 'reply', tag: r.varint(), reply: reply(r) }),
   });

@@ -29,8 +29,10 @@ export class Trust {
 
   async follow(change) {
     const header = await this.open(change);
-    const { next } = change;
-    demand(header.nextRoster === sha256(text('commons/roster/1'), next.encoded) && next.epoch === header.epoch + 1, 'a roster does not follow');
+    const kept = this.rosters[header.epoch].seats.filter(({ id }) => !change.vacated.includes(id));
+    const next = { epoch: header.epoch + 1, version: change.version, seats: [...kept, ...change.seated].sort((a, b) => a.id - b.id) };
+    const encoded = join(varint(next.epoch), varint(next.version), varint(next.seats.length), ...next.seats.map((seat) => seat.encoded));
+    demand(header.nextRoster === sha256(text('commons/roster/1'), encoded), 'a roster does not follow');
     this.rosters[next.epoch] ??= next;
     return header;
   }

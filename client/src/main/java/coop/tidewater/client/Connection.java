@@ -178,7 +178,7 @@ final class Connection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
     private void receive(Frame frame) {
         switch (frame) {
             case Frame.Founding founding -> verifier.learn(founding.genesis());
-            case Frame.NextEpoch next -> verifier.learn(next.change());
+            case Frame.NextEpoch next -> verifier.learn(next.edit());
             case Frame.At at -> {
                 var verified = verifier.verified(at.anchor());
                 anchor = verified.orElse(at.anchor());

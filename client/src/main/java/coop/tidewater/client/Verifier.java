@@ -7,6 +7,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +82,16 @@ public final class Verifier {
                     "the roster of epoch " + change.next().epoch() + " was not certified by the one before");
         }
         changes.add(change);
+    }
+
+    /** The same, from a node that was told how many rosters this one holds. */
+    public void learn(EpochEdit edit) {
+        long epoch = edit.lastBlock().header().epoch();
+        if (epoch < rosterCount() - 1) {
+            return;
+        }
+        learn(edit.applyTo(roster(epoch)
+                .orElseThrow(() -> LedgerException.forged("epoch " + epoch + " ended before its roster was sent"))));
     }
 
     /**

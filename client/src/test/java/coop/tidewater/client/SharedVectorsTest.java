@@ -15,7 +15,7 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.UnprovedException;
@@ -122,7 +122,7 @@ class SharedVectorsTest {
             // A verifier of its own: one that has seen a header certified rightly needs no certificate for it again.
             var verifier = new Verifier(NETWORK);
             verifier.learn(Decoder.whole(bytes(VECTORS.get("genesis")), Genesis::decode));
-            verifier.learn(Decoder.whole(bytes(VECTORS.get("epochChange")), EpochChange::decode));
+            verifier.learn(Decoder.whole(bytes(VECTORS.get("epochEdit")), EpochEdit::decode));
             Answer answer = Decoder.whole(bytes(vector.get("given")), Answer::decode);
             verifier.verified(answer.anchor()).orElseThrow(() -> LedgerException.forged("the anchor does not hold"));
             Query<?> query = Decoder.whole(bytes(vector.get("query")), Query::decode);

@@ -176,7 +176,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
             switch (Frame.decode(frames, anchor)) {
                 case Frame.Delta _ -> throw new MalformedException("a device asks for no deltas");
                 case Frame.Founding founding -> verifier.learn(founding.genesis());
-                case Frame.NextEpoch next -> verifier.learn(next.change());
+                case Frame.NextEpoch next -> verifier.learn(next.edit());
                 case Frame.At at ->
                     anchor = verifier.verified(at.anchor())
                             .orElseThrow(() ->

@@ -100,6 +100,7 @@ public final class ApiServer implements AutoCloseable {
     private final PendingActions desk;
     private final HeldReads heldReads;
     private final Reads reads;
+    private final EpochEdits rosters;
     private final Pages pages;
 
     private final ExplorerApi gallery;
@@ -124,6 +125,7 @@ public final class ApiServer implements AutoCloseable {
         this.heldReads = new HeldReads(ledger, this::onDeskThread);
         var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
+        this.rosters = new EpochEdits(ledger);
         this.pages = new Pages(ledger, host, registry);
         var metrics = new ApiMetrics(registry, desk::size);
 
@@ -271,7 +273,7 @@ public final class ApiServer implements AutoCloseable {
                         caller.newPieceCounter(),
                         new HttpServerKeepAliveHandler(),
                         new WholeRequests(),
-                        new Router(caller, ledger, pages, gallery, readTurns),
+                        new Router(caller, ledger, rosters, pages, gallery, readTurns),
                         caller);
     }
 

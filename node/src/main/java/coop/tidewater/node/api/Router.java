@@ -29,14 +29,16 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private final Caller caller;
     private final Ledger ledger;
+    private final EpochEdits rosters;
     private final Pages pages;
     private final ExplorerApi gallery;
     private final FairScheduler readers;
     private boolean busy;
 
-    Router(Caller caller, Ledger ledger, Pages pages, ExplorerApi gallery, FairScheduler readers) {
+    Router(Caller caller, Ledger ledger, EpochEdits rosters, Pages pages, ExplorerApi gallery, FairScheduler readers) {
         this.caller = caller;
         this.ledger = ledger;
+        this.rosters = rosters;
         this.pages = pages;
         this.gallery = gallery;
         this.readers = readers;
@@ -142,8 +144,7 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private FrameWriter frameWriter(Target target) {
-        var frames = new FrameWriter(
-                ledger.genesis(), epoch -> ledger.epochChanges(epoch, 1).getFirst(), target.parameter("rosters", 0));
+        FrameWriter frames = rosters.newWriter(target.parameter("rosters", 0));
         return target.parameter("deltas", 0) == 1 ? frames.withDeltas() : frames;
     }
 

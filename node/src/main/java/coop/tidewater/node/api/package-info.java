@@ -6,7 +6,7 @@
  * Fair shares   Source, FairScheduler, ClientUplink, ConnectionLimiter, Holdings
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions       ActionValidator, PendingActions
- * Reads         Reads, HeldReads, OldBlocks, Pages, PageBundle
+ * Reads         Reads, HeldReads, OldBlocks, EpochEdits, Pages, PageBundle
  * Onlookers     ExplorerApi, Lookups, Feed, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, FewHeaders, Chunks, Json, JsonRecords, JsonRequests
  * </pre>

@@ -1,7 +1,6 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.wire.Encoder;
@@ -66,8 +65,7 @@ final class Liar implements AutoCloseable {
 
     static byte[] frames(Ledger ledger, long tag, Response response) {
         var out = new Encoder();
-        new FrameWriter(ledger.genesis(), epoch -> ledger.epochChanges(epoch, 1).getFirst(), 0)
-                .write(tag, response, out);
+        new EpochEdits(ledger).newWriter(0).write(tag, response, out);
         return out.toBytes();
     }
 

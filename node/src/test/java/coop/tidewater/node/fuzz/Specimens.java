@@ -33,6 +33,7 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
@@ -169,7 +170,7 @@ final class Specimens {
             new Frame.At(LEDGER.certified()).encode(out);
             new Frame.Reply(1, response).encode(out);
         }));
-        Stream<byte[]> rosters = Stream.of(new Frame.Founding(GENESIS), new Frame.NextEpoch(EPOCH_CHANGE))
+        Stream<byte[]> rosters = Stream.of(new Frame.Founding(GENESIS), new Frame.NextEpoch(EpochEdit.of(GENESIS.roster(), EPOCH_CHANGE)))
                 .map(frame -> bytesOf(frame::encode));
         return Stream.of(replies, rosters, vectors("answers")).flatMap(Function.identity());
     }

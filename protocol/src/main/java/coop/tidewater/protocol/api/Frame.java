@@ -2,7 +2,7 @@ package coop.tidewater.protocol.api;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -20,7 +20,7 @@ public sealed interface Frame {
         int kind = in.octet();
         return switch (kind) {
             case 1 -> new Founding(Genesis.decode(in));
-            case 2 -> new NextEpoch(EpochChange.decode(in));
+            case 2 -> new NextEpoch(EpochEdit.decode(in));
             case 3 -> new At(Anchor.decode(in));
             case 4 -> new Reply(in.varint(), Response.decode(in, anchor));
             case 5 -> new Taken(in.varint());
@@ -42,10 +42,10 @@ public sealed interface Frame {
         }
     }
 
-    record NextEpoch(EpochChange change) implements Frame {
+    record NextEpoch(EpochEdit edit) implements Frame {
         @Override
         public void encode(Encoder out) {
-            change.encode(out.octet(2));
+            edit.encode(out.octet(2));
         }
     }
 

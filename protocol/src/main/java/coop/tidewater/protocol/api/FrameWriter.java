@@ -3,7 +3,7 @@ package coop.tidewater.protocol.api;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns responses into one client's stream of {@link Frame}s, sending each roster and each block's header only once. */
 public final class FrameWriter {
     private final Genesis genesis;
-    private final LongFunction<EpochChange> endOfEpoch;
+    private final LongFunction<EpochEdit> endOfEpoch;
     private long rostersKnown;
     private long anchorHeight = -1;
     private @Nullable ReplyDeltas deltas;
 
     /** @param rostersKnown how many epochs' rosters the client says that it holds, from the genesis on */
-    public FrameWriter(Genesis genesis, LongFunction<EpochChange> endOfEpoch, long rostersKnown) {
+    public FrameWriter(Genesis genesis, LongFunction<EpochEdit> endOfEpoch, long rostersKnown) {
         this.genesis = genesis;
         this.endOfEpoch = endOfEpoch;
         this.rostersKnown = rostersKnown;
