@@ -134,13 +134,14 @@ public final class BenchCommand implements Callable<Integer> {
         Function<Share, ClientMachine> connect = share -> new ClientMachine(
                 plan,
                 share,
+                share.count(),
                 client.kind(),
                 genesis.hash(),
                 network.endpoints(),
                 wide,
                 share.index() == 0 ? findings : new Findings(),
                 line -> output.progress(share.equals(Share.WHOLE) ? line : "share " + share.index() + ": " + line));
-        try (var clients = ClientMachines.of(plan.workload(), realNodes == null ? plan.nodes() : realNodes, connect);
+        try (var clients = ClientMachines.of(plan.workload(), plan.nodes(), connect);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
             BooleanSupplier givesUp = () ->

@@ -75,6 +75,7 @@ final class ClientMachine implements AutoCloseable {
     ClientMachine(
             BenchPlan plan,
             Share share,
+            int sharesInProcess,
             ClientKind client,
             Hash network,
             List<NodeAccess> endpoints,
@@ -98,7 +99,7 @@ final class ClientMachine implements AutoCloseable {
                 addsTrips);
         double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;
         devices = plan.workload().hasDevices()
-                ? Optional.of(new Devices(verifier, Sockets.share(shareOfSockets)))
+                ? Optional.of(new Devices(verifier, Sockets.share(shareOfSockets / sharesInProcess)))
                 : Optional.empty();
         stage = new Stage(
                 plan.cast(),

@@ -14,16 +14,19 @@ record ClientMachines(List<ClientMachine> all) implements AutoCloseable {
     /** One thread keeps up with this many actions a second, and with their reads and retries. */
     private static final int MOST_RATE_OF_ONE_SHARE = 50_000;
 
+    /** Each device has a policy and connections of its own, and each of its trips a timer. */
+    private static final int COST_OF_A_DEVICE = 3;
+
     private static final int MOST_SHARES = 4;
 
     interface Step<T> {
         T take(ClientMachine machine, int share) throws InterruptedException;
     }
 
-    /** @param processes how many nodes are real: played ones serve a single share */
-    static ClientMachines of(Workload workload, int processes, Function<Share, ClientMachine> connect) {
-        boolean isHeavy = workload.phases().get(workload.peakPhase()).rate() > MOST_RATE_OF_ONE_SHARE;
-        int count = isHeavy ? Math.min(processes, MOST_SHARES) : 1;
+    static ClientMachines of(Workload workload, int nodes, Function<Share, ClientMachine> connect) {
+        double rate = workload.phases().get(workload.peakPhase()).rate();
+        boolean isHeavy = rate * (workload.hasDevices() ? COST_OF_A_DEVICE : 1) > MOST_RATE_OF_ONE_SHARE;
+        int count = isHeavy ? Math.min(nodes, MOST_SHARES) : 1;
         return new ClientMachines(IntStream.range(0, count)
                 .mapToObj(index -> connect.apply(new Share(index, count)))
                 .toList());

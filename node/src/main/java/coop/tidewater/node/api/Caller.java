@@ -132,6 +132,10 @@ final class Caller extends ChannelInboundHandlerAdapter {
         wantsAcknowledgements = wants;
     }
 
+    boolean wantsAcknowledgements() {
+        return wantsAcknowledgements;
+    }
+
     void respondWith(Responder responder) {
         this.responder = responder;
     }

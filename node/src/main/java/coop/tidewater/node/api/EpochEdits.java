@@ -21,7 +21,8 @@ final class EpochEdits {
     }
 
     private EpochEdit read(long epoch) {
-        return EpochEdit.of(epoch == 0 ? ledger.genesis().roster() : endOf(epoch - 1).next(), endOf(epoch));
+        return EpochEdit.of(
+                epoch == 0 ? ledger.genesis().roster() : endOf(epoch - 1).next(), endOf(epoch));
     }
 
     private EpochChange endOf(long epoch) {

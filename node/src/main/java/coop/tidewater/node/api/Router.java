@@ -126,8 +126,12 @@ final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         List<Request.Tagged> requests = binary ? Request.Tagged.decodeAll(body) : JsonRequests.batch(body);
         require(!requests.isEmpty(), "the batch is empty");
         var format = binary ? Chunks.frames(frameWriter(target)) : Chunks.jsonLines();
-        // The head leaves with the first answer, so that a device's read takes one record and one packet.
         channel.write(Http.chunked(binary ? Http.BINARY : Http.JSON_LINES));
+        // If something follows at once, the head shares its packet.
+        if (!caller.wantsAcknowledgements()
+                && requests.stream().anyMatch(each -> each.request() instanceof Request.Submit)) {
+            channel.flush();
+        }
         caller.respondWith(new Chunks(
                 channel,
                 format,

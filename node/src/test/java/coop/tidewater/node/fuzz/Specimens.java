@@ -170,7 +170,8 @@ final class Specimens {
             new Frame.At(LEDGER.certified()).encode(out);
             new Frame.Reply(1, response).encode(out);
         }));
-        Stream<byte[]> rosters = Stream.of(new Frame.Founding(GENESIS), new Frame.NextEpoch(EpochEdit.of(GENESIS.roster(), EPOCH_CHANGE)))
+        Stream<byte[]> rosters = Stream.of(
+                        new Frame.Founding(GENESIS), new Frame.NextEpoch(EpochEdit.of(GENESIS.roster(), EPOCH_CHANGE)))
                 .map(frame -> bytesOf(frame::encode));
         return Stream.of(replies, rosters, vectors("answers")).flatMap(Function.identity());
     }
