@@ -89,13 +89,7 @@ final class ArchiveCommands implements Task {
         Home home = online.home();
         try (Session session = online.open()) {
             Archives archives = session.governance().archives();
-            home.say(
-                    "%d archives are listed, and %d must hold a thing before nodes drop it. They may drop %s. (Proved at %s.)"
-                            .formatted(
-                                    archives.listed().size(),
-                                    archives.required(),
-                                    Words.of(archives.released()),
-                                    session.asOf()));
+            home.say(Words.of(archives) + " (Proved at " + session.asOf() + ".)");
             for (Archives.Archive archive : archives.listed()) {
                 home.say("  " + AccountName.of(archive.account()) + " at " + archive.address()
                         + (archive.attestedMillis() == 0

@@ -8,6 +8,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +51,9 @@ final class StatusCommand implements Task {
             if (asked.stream().noneMatch(report -> report.join().serving())) {
                 throw new CommandException("no node is serving");
             }
-            new Agenda(session, session.governance()).lines().forEach(online.home()::say);
+            Governance governance = session.governance();
+            new Agenda(session, governance).lines().forEach(online.home()::say);
+            online.home().say(Words.of(governance.archives()));
             usage(new QuotaReport(session)).forEach(online.home()::say);
         }
     }

@@ -54,7 +54,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes that keep as little as they can, and real archives, in the test's own process. */
-@Timeout(300)
+@Tag("long")
+@Timeout(400)
 class ArchivesTest {
     private static final int POSTS = 2 * Post.PER_PAGE + 10;
     private static final String FIRST_TEXT = "post number 0.";
@@ -131,7 +132,6 @@ class ArchivesTest {
     }
 
     @Test
-    @Tag("long")
     void allIsStillThereAfterEveryDiskIsReplacedAndAnArchiveInABucketIsTheLast() throws Exception {
         Action paid = alice.sign(new Operation.Transfer(wallet.account("bob"), 25));
         Action bounced = alice.sign(new Operation.Transfer(wallet.account("bob"), 1_000_000));

@@ -90,6 +90,7 @@ final class Checkpointer {
         state.checkpointed();
         manifest = shelve();
         vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
+        index.forgetBelow(vault.pruner().firstKeptHeight());
         vault.lines().prune(state.certifiedGovernance().archives().released().height());
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;

@@ -38,6 +38,7 @@ final class Pruner {
     private final NavigableMap<Long, Long> releasedPages = new TreeMap<>();
 
     private long keptBytes;
+    private long firstKeptHeight;
 
     Pruner(Store store, WriteBehind disk, SnapshotStore shelf, long maxBytes) {
         this.store = store;
@@ -69,6 +70,11 @@ final class Pruner {
                 block.timeMillis(), () -> shelf.blocks().getLast().header().height());
     }
 
+    /** As far as it has pruned since the start. */
+    long firstKeptHeight() {
+        return firstKeptHeight;
+    }
+
     private void pruneBlocks(long height, long bytes, long releasedHeight) {
         count(height, bytes);
         var sizes = new TreeMap<Long, byte[]>(
@@ -86,6 +92,7 @@ final class Pruner {
         batch.add(Run.of(Table.HISTORY_SIZES, sizes));
         disk.submit(batch);
         if (prunedHeight > 0) {
+            firstKeptHeight = prunedHeight;
             forgetBelow(prunedHeight);
         }
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,7 +32,12 @@ final class ReceiptIndex {
 
     private final WriteBehind disk;
     private final Map<Integer, Encoder> openBuckets = new HashMap<>();
+
+    /** Those of the ring that were saved since the start. */
+    private final NavigableMap<Long, Long> segmentsByLastHeight = new TreeMap<>();
+
     private long savedSegments;
+    private long firstKeptSegment;
     private long newestHeight;
 
     ReceiptIndex(WriteBehind disk, long savedSegments, long newestHeight) {
@@ -68,23 +75,48 @@ final class ReceiptIndex {
         openBuckets.forEach((bucket, entries) -> segment.put(keyOf(savedSegments, bucket), entries.toBytes()));
         save.accept(Run.of(Table.RECEIPT_INDEX, segment));
         openBuckets.clear();
-        savedSegments++;
+        segmentsByLastHeight.put(newestHeight, savedSegments++);
+        if (segmentsByLastHeight.size() > SEGMENTS) {
+            segmentsByLastHeight.pollFirstEntry();
+        }
+    }
+
+    /** Gives up the segments that lead only to blocks below that height. */
+    synchronized void forgetBelow(long height) {
+        var deletions = new TreeMap<Long, byte[]>();
+        NavigableMap<Long, Long> useless = segmentsByLastHeight.headMap(height, false);
+        long end = useless.isEmpty() ? 0 : useless.lastEntry().getValue() + 1;
+        // Any older one's place in the ring is a newer one's.
+        for (long segment = Math.max(firstKeptSegment, savedSegments - SEGMENTS); segment < end; segment++) {
+            for (int bucket = 0; bucket < BUCKETS; bucket++) {
+                deletions.put(keyOf(segment, bucket), new byte[0]);
+            }
+        }
+        if (end > 0) {
+            firstKeptSegment = end;
+            useless.clear();
+            var batch = new Batch();
+            batch.add(Run.of(Table.RECEIPT_INDEX, deletions));
+            disk.submit(batch);
+        }
     }
 
     /** Offers the heights that may hold this action, newest segment first, until one does. */
     <T> Optional<T> search(Hash id, LongFunction<Optional<T>> lookAt) {
         int bucket = bucketOf(id);
         byte[] open;
+        long first;
         long saved;
         long newest;
         synchronized (this) {
             Encoder entries = openBuckets.get(bucket);
             open = entries == null ? new byte[0] : entries.toBytes();
+            first = firstKeptSegment;
             saved = savedSegments;
             newest = newestHeight;
         }
         Optional<T> found = search(open, id, newest, lookAt);
-        for (long segment = saved - 1; found.isEmpty() && segment >= Math.max(0, saved - SEGMENTS); segment--) {
+        for (long segment = saved - 1; found.isEmpty() && segment >= Math.max(first, saved - SEGMENTS); segment--) {
             found = disk.get(Table.RECEIPT_INDEX, keyOf(segment, bucket))
                     .flatMap(entries -> search(entries, id, newest, lookAt));
         }

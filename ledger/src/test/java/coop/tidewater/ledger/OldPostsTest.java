@@ -128,12 +128,20 @@ class OldPostsTest {
     void nothingIsDroppedUntilItIsReleasedAndThenNoTailOfASnapshot() {
         MemoryStore store = town.founded.copy();
         Ledger ledger = open(store);
+        Action first = town.action(AUTHOR, new Operation.Transfer(1, 1));
+        town.order(ledger, first);
         passHours(ledger, 20);
+        assertThat(ledger.receipt(first.id())).isPresent();
         assertThat(ledger.blocks(1, 1)).hasSize(1);
         assertThat(read(ledger, 0).text()).isEqualTo(Town.oldBody(0));
 
         release(ledger, new Reach(10, 0));
         assertThat(ledger.blocks(9, 1)).isEmpty();
+        store.scan(
+                Table.RECEIPT_INDEX,
+                buckets -> assertThat(buckets.key(0))
+                        .as("none of the first segment")
+                        .isGreaterThanOrEqualTo(ReceiptIndex.BUCKETS));
         assertThat(ledger.blocks(11, 1)).hasSize(1);
         assertThat(store.get(Table.POST_BODIES, 0)).isPresent();
 

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
@@ -138,6 +139,15 @@ public final class Words {
             case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
             case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };
+    }
+
+    public static String of(Archives archives) {
+        String counts =
+                "Archives: %d listed, %d required.".formatted(archives.listed().size(), archives.required());
+        return archives.listed().size() < archives.required()
+                ? counts
+                        + " That is TOO FEW: nodes drop nothing, and co-ops will run out of room. See 'commons archive --help'."
+                : counts + " Nodes may drop " + of(archives.released()) + ".";
     }
 
     public static String of(Reach reach) {

@@ -44,7 +44,8 @@ final class FinalAudit {
         world.crowds().forEach(audit::checkClosures);
         world.honestMachines().forEach(machine -> audit.checkKeptBlocks(machine.ledger()));
         audit.checkConvictions();
-        world.honestMachines().forEach(machine -> machine.ledger().readEveryPost());
+        world.honestMachines().forEach(machine -> machine.ledger().readEveryPost(world.archives()));
+        audit.checkReleased();
     }
 
     private void readOrder() {
@@ -105,6 +106,18 @@ final class FinalAudit {
                     && use.height() >= closure.status().receiptsKeptFromHeight()) {
                 monitor.broken(Promise.P1, closure.action() + " was applied, but a node had no receipt for it");
             }
+        }
+    }
+
+    /** With {@link #checkKeptBlocks}: nothing is dropped that only liars hold. */
+    private void checkReleased() {
+        if (world.plan().isRealistic()
+                && !world.archives()
+                        .isHeldHonestly(ledger.governance().archives().released())) {
+            monitor.broken(
+                    Promise.P1,
+                    "more is released than an honest archive holds: "
+                            + ledger.governance().archives());
         }
     }
 

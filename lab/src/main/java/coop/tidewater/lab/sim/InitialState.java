@@ -56,8 +56,16 @@ record InitialState(
                         .toList());
         Genesis.Discipline discipline = plan.membership().discipline();
         return plan.isRealistic()
-                ? real(cast, roster, discipline, retentionOf(plan.seed()))
+                ? real(cast, roster, discipline, retentionOf(plan), SimulatedArchives.Archiving.of(plan))
                 : standIn(roster, discipline);
+    }
+
+    /** Where there are archives, the nodes keep as little as they may. */
+    private static Retention retentionOf(Plan plan) {
+        Retention drawn = retentionOf(plan.seed());
+        return SimulatedArchives.Archiving.of(plan).kinds().isEmpty()
+                ? drawn
+                : new Retention(1 + drawn.blocksPerCheckpoint() % 4, 0, drawn.replayLimit());
     }
 
     static Retention retentionOf(long seed) {
@@ -77,7 +85,12 @@ record InitialState(
                 Optional.of(governance));
     }
 
-    private static InitialState real(Cast cast, Roster roster, Genesis.Discipline discipline, Retention retention) {
+    private static InitialState real(
+            Cast cast,
+            Roster roster,
+            Genesis.Discipline discipline,
+            Retention retention,
+            SimulatedArchives.Archiving archiving) {
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             CastFounding.add(cast, founding, StandInSigner::keyOf);
@@ -87,6 +100,7 @@ record InitialState(
                         cast.population().coopOf(0),
                         0));
             }
+            archiving.addTo(founding);
             for (int post = 0; post < OLD_POSTS; post++) {
                 founding.addPost(0, post % cast.population().members(), new byte[] {(byte) post});
             }

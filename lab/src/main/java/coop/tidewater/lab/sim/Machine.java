@@ -362,6 +362,7 @@ final class Machine implements Clock {
     Counts counts() {
         var counts = new Counts();
         counts.add(pastCounts);
+        ledger.countDropped(counts::add);
         if (process != null) {
             counts.add(process.replica().counters());
         }

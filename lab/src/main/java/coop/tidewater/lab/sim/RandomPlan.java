@@ -105,6 +105,10 @@ final class RandomPlan {
         var upkeep = new RandomUpkeep(new Dice(new SplittableRandom(seed * 31 + 20).split()), nodes, endMicros);
         if (edition == Edition.NEWEST) {
             faultWindows.addAll(upkeep.routers());
+            var archives = new Dice(new SplittableRandom(seed * 31 + 19).split());
+            if (archives.chance(0.35)) {
+                faultWindows.add(new Plan.FaultWindow(1, endMicros, SimulatedArchives.Archiving.draw(archives)));
+            }
         }
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
         return new Plan(

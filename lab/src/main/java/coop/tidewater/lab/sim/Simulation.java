@@ -92,6 +92,7 @@ final class Simulation {
             }
             scheduler.runUntil(lookMicros);
             operators.meet(lookMicros);
+            world.archives().look();
             recorder.look(lookMicros);
         }
         return true;

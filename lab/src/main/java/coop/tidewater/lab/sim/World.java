@@ -29,6 +29,7 @@ final class World {
     private final EventChecks eventChecks;
     private final Interventions interventions = new Interventions();
     private final Cast cast;
+    private final SimulatedArchives archives;
     private final List<Machine> machines = new ArrayList<>();
     private final List<SimulatedClients> crowds = new ArrayList<>();
     private final List<List<Machine>> wiredTogether = new ArrayList<>();
@@ -39,6 +40,7 @@ final class World {
         cast = new Cast(
                 plan.population(), plan.isRealistic() ? InitialState.CREDITS_EACH : Population.STARTING_CREDITS);
         initialState = InitialState.of(plan, cast);
+        archives = new SimulatedArchives(this);
         genesis = initialState.genesis();
         eventChecks = new EventChecks(genesis.hash());
         settings = new ReplicaSettings(
@@ -99,6 +101,10 @@ final class World {
 
     SafetyMonitor monitor() {
         return monitor;
+    }
+
+    SimulatedArchives archives() {
+        return archives;
     }
 
     Cast cast() {

@@ -40,7 +40,8 @@ class RandomSeedsTest {
             counts.add(result.counts());
         }
         assertThat(RARE_PATHS).allMatch(mark -> counts.of(mark) > 0);
-        assertThat(counts.of("links_overflowed")).isPositive();
+        assertThat(List.of("links_overflowed", "nodes_that_dropped_blocks", "nodes_that_dropped_posts"))
+                .allMatch(name -> counts.of(name) > 0);
     }
 
     @Test
@@ -55,6 +56,7 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("DialOutOnly"))
                 .anyMatch(plan -> plan.contains("MOVE"))
                 .anyMatch(plan -> plan.contains("UPGRADE"))
+                .anyMatch(plan -> plan.contains("BOASTING") && plan.contains("FORGING") && plan.contains("LAGGING"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(

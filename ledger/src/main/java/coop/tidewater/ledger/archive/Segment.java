@@ -106,7 +106,7 @@ public final class Segment {
     public List<Block> allBlocks() {
         var all = new ArrayList<Block>();
         while (all.size() < BLOCKS) {
-            all.addAll(blocks(firstHeightOf(number) + all.size(), ArchiveReader.MAX_READ_BYTES));
+            all.addAll(blocks(firstHeightOf(number) + all.size(), ArchiveReader.MAX_WHOLE_BYTES));
         }
         return all;
     }

@@ -49,7 +49,7 @@ public final class PostArray implements Records.Posts {
     private final Map<Long, byte[]> unsavedPages = new HashMap<>();
     private final Deque<Changes> uncertifiedNewestFirst = new ArrayDeque<>();
     private final NavigableMap<Long, Post> addedPosts = new TreeMap<>();
-    private final SortedMap<Long, byte[]> addedBodies = new TreeMap<>();
+    private final NavigableMap<Long, byte[]> addedBodies = new TreeMap<>();
     private final SortedMap<Long, byte[]> erasedBodies = new TreeMap<>();
     private final MissingPages missing;
     private long count;

@@ -5,18 +5,14 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveReader;
-import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
-import coop.tidewater.protocol.wire.MalformedException;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -142,7 +138,9 @@ public final class ArchiveWatch implements AutoCloseable {
                 LOG.log(INFO, "the archive at " + archive.address() + " passes its check again");
             }
             doubts.remove(archive.account());
-        } catch (ArchivedException | UncheckedIOException | MalformedException | UnprovedException e) {
+        } catch (StoreException | NotHeldException ownTrouble) {
+            throw ownTrouble;
+        } catch (RuntimeException e) {
             boolean wasFailing = isFailing(archive.account());
             doubts.put(
                     archive.account(),

@@ -45,7 +45,7 @@ public final class Archiver implements AutoCloseable {
     public static final Duration ATTESTATION_PERIOD = Duration.ofSeconds(20);
 
     private static final System.Logger LOG = System.getLogger(Archiver.class.getName());
-    private static final Duration POLL_PERIOD = Duration.ofMillis(500);
+    private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
     private static final int FETCHES_PER_STEP = 16;
     private static final int PAGES_AT_ONCE = 8;
 
@@ -116,7 +116,7 @@ public final class Archiver implements AutoCloseable {
                                         + (e instanceof CompletionException ? e.getCause() : e));
                     }
                     isFailing = true;
-                    rest(POLL_PERIOD.multipliedBy(4));
+                    rest(POLL_PERIOD);
                 }
             }
         }));
@@ -299,7 +299,7 @@ public final class Archiver implements AutoCloseable {
                     LOG.log(WARNING, "cannot check or fetch anew what follows " + before + ", and keeps trying: " + e);
                 }
                 beforeGap = Optional.of(before);
-                rest(POLL_PERIOD.multipliedBy(4));
+                rest(POLL_PERIOD);
             }
         }
     }

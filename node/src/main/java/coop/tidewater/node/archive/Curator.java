@@ -1,11 +1,9 @@
 package coop.tidewater.node.archive;
 
 import coop.tidewater.client.LedgerClient;
-import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.RosterChain;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
-import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.node.config.SetupException;
@@ -19,8 +17,6 @@ import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -189,11 +185,7 @@ final class Curator {
     private static <T> Optional<T> attempt(Supplier<T> read) {
         try {
             return Optional.of(read.get());
-        } catch (ArchivedException
-                | UncheckedIOException
-                | MalformedException
-                | UnprovedException
-                | LedgerException lackingOrWrong) {
+        } catch (RuntimeException lackingOrWrong) {
             return Optional.empty();
         }
     }

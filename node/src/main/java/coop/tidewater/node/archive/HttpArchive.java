@@ -1,6 +1,7 @@
 package coop.tidewater.node.archive;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchivedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -17,6 +19,11 @@ import java.util.concurrent.TimeoutException;
 public record HttpArchive(String address) implements ArchiveReader {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final int SLOWEST_BYTES_PER_MILLI = 4000;
+
+    /** An archive's own index says how long a block is, so a liar could have every thread hold the most. */
+    private static final int USUAL_BYTES = 8 << 20;
+
+    private static final Semaphore LONG_READS = new Semaphore(1);
 
     /** Made when it is first needed, since most nodes start without it. */
     private static final class Shared {
@@ -28,7 +35,20 @@ public record HttpArchive(String address) implements ArchiveReader {
 
     @Override
     public Optional<byte[]> range(String name, long offset, int length) {
-        int wanted = Math.min(length, MAX_READ_BYTES);
+        if (length <= USUAL_BYTES) {
+            return fetch(name, offset, length);
+        }
+        if (!LONG_READS.tryAcquire()) {
+            throw new ArchivedException("another long read is under way; try again");
+        }
+        try {
+            return fetch(name, offset, Math.min(length, MAX_READ_BYTES));
+        } finally {
+            LONG_READS.release();
+        }
+    }
+
+    private Optional<byte[]> fetch(String name, long offset, int wanted) {
         var request = HttpRequest.newBuilder(URI.create(address + "/" + name))
                 .header("Range", "bytes=" + offset + "-" + (offset + wanted - 1))
                 .timeout(PATIENCE)

@@ -4,10 +4,9 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
-import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.state.Archives;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,7 +37,9 @@ public final class ListedArchives implements ArchiveSource {
                 return readAndVerify.apply(new HttpArchive(address));
             } catch (ArchivedException lacksIt) {
                 failures.add(address + ": " + lacksIt.getMessage());
-            } catch (UncheckedIOException | MalformedException | UnprovedException e) {
+            } catch (StoreException | NotHeldException ownTrouble) {
+                throw ownTrouble;
+            } catch (RuntimeException e) {
                 failedNanos.put(address, System.nanoTime());
                 failures.add(address + ": " + e.getMessage());
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
@@ -99,6 +100,17 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     /** All members have the same key, which the ledger allows. */
     ScriptedNode(int members, Optional<NodeConfig.Tls> tls, ApiBudget budget) throws IOException {
+        this(members, tls, budget, Cadence.STANDARD, Ledger.KEEP_ALL_HISTORY);
+    }
+
+    /** It drops all that is released, as soon as it may. */
+    static ScriptedNode keepingLittle() throws IOException {
+        return new ScriptedNode(8, Optional.empty(), ApiBudget.withAnyUplink(), new Cadence(1, 1, 1, 1), 0);
+    }
+
+    private ScriptedNode(
+            int members, Optional<NodeConfig.Tls> tls, ApiBudget budget, Cadence cadence, long historyBytes)
+            throws IOException {
         this.signatures = pool;
         this.members = members;
         var store = new MemoryStore();
@@ -109,7 +121,12 @@ final class ScriptedNode implements Host, AutoCloseable {
             var roster = new Roster(
                     0,
                     IntStream.range(0, 4).mapToObj(id -> candidate(id).seat()).toList());
-            ledger = Ledger.open(founding.finish("test", roster, Genesis.Discipline.STANDARD), store);
+            ledger = Ledger.open(
+                    founding.finish("test", roster, Genesis.Discipline.STANDARD),
+                    store,
+                    Runnable::run,
+                    cadence,
+                    historyBytes);
         }
         network = ledger.genesis().hash();
         api = ApiServer.start(

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.protocol.action.Action;
@@ -12,6 +13,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 
 /** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
 public interface NodeLedger extends Donor, Restorable {
@@ -45,8 +47,11 @@ public interface NodeLedger extends Donor, Restorable {
     /** Changes a record of the state on the disk, as no checksum would notice. */
     void damage();
 
-    /** Reads all that a snapshot may have left out, and throws if any of it is missing or wrong. */
-    void readEveryPost();
+    /** Reads all that a snapshot may have left out or the node dropped, and throws if any of it is missing or wrong. */
+    void readEveryPost(ArchiveSource archives);
+
+    /** Tells whether it has left anything to the archives. */
+    default void countDropped(ObjLongConsumer<String> counts) {}
 
     Governance governance();
 
@@ -55,4 +60,8 @@ public interface NodeLedger extends Donor, Restorable {
 
     /** The account with its proof, if this ledger keeps accounts. */
     Optional<Answer> read(Query<?> query);
+
+    default Optional<Answer> read(Query<?> query, ArchiveSource archives) {
+        return read(query);
+    }
 }

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Toll;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -28,6 +29,7 @@ import coop.tidewater.protocol.state.Governance;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 
 /** The real {@link Ledger} on a store in memory, with checkpoints every few blocks. */
@@ -77,7 +79,10 @@ public final class RealLedger implements NodeLedger {
 
     @Override
     public long keptFromHeight() {
-        return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY ? skippedHeight + 1 : keptFor(Ledger.MIN_SNAPSHOTS);
+        long released = hasState() ? governance().archives().released().height() : Long.MAX_VALUE - 1;
+        return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY
+                ? skippedHeight + 1
+                : Math.min(keptFor(Ledger.MIN_SNAPSHOTS), 1 + Math.max(skippedHeight, released));
     }
 
     private long keptFor(long checkpoints) {
@@ -103,14 +108,23 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
+    public void countDropped(ObjLongConsumer<String> counts) {
+        boolean lacksABlock = skippedHeight < certified().height()
+                && ledger.blocks(skippedHeight + 1, 1).isEmpty();
+        counts.accept("nodes_that_dropped_blocks", lacksABlock ? 1 : 0);
+        counts.accept(
+                "nodes_that_dropped_posts", store.get(Table.FIRST_KEPT_PAGE, 0).isPresent() ? 1 : 0);
+    }
+
+    @Override
     public Governance governance() {
         return ledger.governance();
     }
 
     @Override
-    public void readEveryPost() {
+    public void readEveryPost(ArchiveSource archives) {
         var query = new Query.OfPost(0);
-        while (ledger.read(query).open(query).isPresent()) {
+        while (ledger.read(query, archives).open(query).isPresent()) {
             query = new Query.OfPost(query.post() + 1);
         }
     }
@@ -232,5 +246,10 @@ public final class RealLedger implements NodeLedger {
     @Override
     public Optional<Answer> read(Query<?> query) {
         return Optional.of(ledger.read(query));
+    }
+
+    @Override
+    public Optional<Answer> read(Query<?> query, ArchiveSource archives) {
+        return Optional.of(ledger.read(query, archives));
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim.store;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.rules.PaymentPace;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -270,7 +271,7 @@ public final class StandInHistory {
         }
 
         @Override
-        public void readEveryPost() {}
+        public void readEveryPost(ArchiveSource archives) {}
 
         /** Another thread may be placing the action just now, but then beyond what this node has seen certified. */
         @Override

@@ -1,0 +1,251 @@
+package coop.tidewater.node.api;
+
+import static coop.tidewater.node.api.ScriptedNode.failureOf;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.node.FreePorts;
+import coop.tidewater.node.archive.ArchiveAudit;
+import coop.tidewater.node.archive.ArchiveServer;
+import coop.tidewater.node.archive.ArchiveWatch;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.HttpArchive;
+import coop.tidewater.node.archive.ListedArchives;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A node that keeps as little as it can, a real archiver, and two archives of which the second is made to lie. */
+@Timeout(120)
+class ArchiveReadsTest {
+    private static final int MEMBERS = 8;
+    private static final long HONEST = MEMBERS + 1;
+    private static final long LIAR = MEMBERS + 2;
+    private static final Reach HELD = new Reach(2 * Segment.BLOCKS, 1);
+
+    private final MemoryArchive honest = new MemoryArchive();
+    private final MemoryArchive liar = new MemoryArchive();
+    private final Map<String, ArchiveServer> servers = new LinkedHashMap<>();
+    private ScriptedNode node;
+    private LedgerClient client;
+    private NodeClient direct;
+    private Receipts payments;
+    private Hash hashInTheMiddle;
+
+    @BeforeEach
+    void archiveAndDrop() throws IOException {
+        node = ScriptedNode.keepingLittle();
+        client = new LedgerClient(node.network, List.of(node.api.address()));
+        direct = client.nodes().getFirst();
+        payments = node.order(List.of(node.payment(0), node.payment(0), node.payment(0)));
+        hashInTheMiddle = direct.stateHashAt(2).join();
+        node.order(IntStream.range(1, Post.PER_PAGE)
+                .mapToObj(i ->
+                        node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, ("post " + i + ".").getBytes(UTF_8))))
+                .toList());
+        list(HONEST, honest);
+        list(LIAR, liar);
+        vote(new Change.RequireArchives(2));
+        node.admitAnotherSeat();
+        pass(HELD.height() - node.ledger.applied().height());
+
+        var archiver = new Archiver(honest, Optional.empty(), client, Optional.empty());
+        while (archiver.step()) {
+            assertThat(archiver.held().height()).isLessThanOrEqualTo(HELD.height());
+        }
+        assertThat(archiver.held()).isEqualTo(HELD);
+        honest.names().forEach(name -> liar.put(name, honest.get(name).orElseThrow()));
+        node.order(List.of(node.sign(HONEST, new Operation.Attest(HELD)), node.sign(LIAR, new Operation.Attest(HELD))));
+        pass(Ledger.MIN_SNAPSHOTS + 1);
+        assertThat(node.ledger.blocks(1, 1)).isEmpty();
+    }
+
+    @AfterEach
+    void stop() {
+        client.close();
+        servers.values().forEach(ArchiveServer::close);
+        node.close();
+    }
+
+    @Test
+    void aNodeServesWhatItDroppedPastALiarAndOtherwiseSaysWhereToLook() {
+        replace(liar, ArchivedPosts.pageName(0), "post 7.", "past 7.");
+        liar.put(Segment.nameOf(0), honest.get(Segment.nameOf(1)).orElseThrow());
+        for (int tries = 0; tries < 8; tries++) {
+            assertThat(direct.read(new Query.OfPost(7), 0)
+                            .join()
+                            .value()
+                            .orElseThrow()
+                            .text())
+                    .asString()
+                    .isEqualTo("post 7.");
+            assertThat(direct.block(1).join().header())
+                    .isEqualTo(payments.block().header());
+            assertThat(direct.stateHashAt(2).join()).isEqualTo(hashInTheMiddle);
+        }
+
+        honest.names().forEach(honest::delete);
+        for (var request : List.of(direct.read(new Query.OfPost(7), 0), direct.blocks(1), direct.stateHashAt(2))) {
+            assertThat(failureOf(request).code()).isEqualTo(Problem.Code.ARCHIVED);
+            assertThat(failureOf(request))
+                    .hasMessageContainingAll(servers.keySet().toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void noJunkInAnArchivesIndexGetsFurtherThanTheNextArchive() {
+        var random = new SplittableRandom(1);
+        var source = new ListedArchives(node.ledger);
+        byte[] segment = honest.get(Segment.nameOf(0)).orElseThrow();
+        for (int tries = 0; tries < 100; tries++) {
+            byte[] junk = segment.clone();
+            junk[random.nextInt(1200)] = (byte) random.nextInt();
+            liar.put(Segment.nameOf(0), junk);
+            assertThat(node.ledger
+                            .blockAt(2, new ListedArchives(node.ledger))
+                            .orElseThrow()
+                            .header())
+                    .isEqualTo(payments.block().header());
+        }
+        assertThatThrownBy(() -> source.fromAny("anything", _ -> Math.toIntExact(Long.MAX_VALUE)))
+                .isInstanceOf(ArchivedException.class);
+    }
+
+    @Test
+    void theWatchNoticesAnArchiveThatLiesLosesOrVanishesAndAStall() {
+        var watch = new ArchiveWatch(node.ledger, HttpArchive::new, new SplittableRandom(1));
+        assertThat(failingAfterSomeChecks(watch)).isEmpty();
+
+        replace(liar, ArchivedPosts.pageName(0), "post 7.", "past 7.");
+        assertThat(failingAfterSomeChecks(watch)).containsExactly(LIAR);
+        liar.put(
+                ArchivedPosts.pageName(0), honest.get(ArchivedPosts.pageName(0)).orElseThrow());
+        assertThat(failingAfterSomeChecks(watch)).isEmpty();
+
+        liar.delete(Segment.nameOf(1));
+        assertThat(failingAfterSomeChecks(watch)).containsExactly(LIAR);
+        servers.values().iterator().next().close();
+        assertThat(failingAfterSomeChecks(watch)).containsExactly(HONEST, LIAR);
+
+        for (int minutes = 20; minutes <= 60; minutes += 20) {
+            assertThat(watch.isStalled()).isFalse();
+            node.timeMillis += Duration.ofMinutes(20).toMillis();
+            pass(1);
+            watch.check();
+        }
+        assertThat(watch.isStalled()).isTrue();
+    }
+
+    @Test
+    void anArchiveMendsItselfThroughTheNodesAndAnAuditFindsWhatIsWrong() {
+        assertThat(audit(liar).blocks().blocks()).isEqualTo(HELD.height());
+        liar.delete(Segment.nameOf(1));
+        assertThatThrownBy(() -> audit(liar)).hasMessageContaining("the blocks from 65");
+        replace(liar, ArchivedPosts.pageName(0), "post 7.", "past 7.");
+        var archiver = new Archiver(liar, Optional.empty(), client, Optional.empty());
+        archiver.scrub(0);
+        assertThat(audit(liar).pages()).isOne();
+
+        node.order(List.of(node.sign(0, client.erasureOf(7).join())));
+        pass(Segment.BLOCKS);
+        while (archiver.step()) {
+            assertThat(archiver.held().pages()).isOne();
+        }
+        assertThat(new String(liar.get(ArchivedPosts.pageName(0)).orElseThrow(), ISO_8859_1))
+                .contains("post 8.")
+                .doesNotContain("post 7.");
+        audit(liar);
+        liar.put(
+                ArchivedPosts.pageName(0), honest.get(ArchivedPosts.pageName(0)).orElseThrow());
+        assertThatThrownBy(() -> audit(liar)).hasMessageContaining("still holds the text of post 7");
+    }
+
+    @Test
+    void aNewArchiveLeavesOutOnlyWhatIsLostAndWaived() {
+        Stream.of(honest, liar).forEach(archive -> archive.names().forEach(archive::delete));
+        try (var impatient = new LedgerClient(
+                node.network, List.of(node.api.address()), Patience.STANDARD.givingUpAfter(Duration.ofSeconds(1)))) {
+            var archiver = new Archiver(honest, Optional.empty(), impatient, Optional.empty());
+            assertThatThrownBy(archiver::step).isInstanceOf(CompletionException.class);
+            assertThat(archiver.held()).isEqualTo(Reach.NOTHING);
+
+            vote(new Change.ReleaseHistory());
+            pass(4 * Segment.BLOCKS - node.ledger.applied().height());
+            while (archiver.step()) {
+                assertThat(archiver.held().height()).isPositive();
+            }
+            assertThat(archiver.held()).isEqualTo(new Reach(4 * Segment.BLOCKS, 1));
+            assertThat(honest.names()).contains(Segment.nameOf(3)).doesNotContain(Segment.nameOf(0));
+        }
+    }
+
+    private ArchiveAudit.Report audit(ArchiveReader archive) {
+        return new ArchiveAudit(archive, node.network).run(Optional.empty());
+    }
+
+    private List<Long> failingAfterSomeChecks(ArchiveWatch watch) {
+        IntStream.range(0, 12).forEach(_ -> watch.check());
+        return Stream.of(HONEST, LIAR).filter(watch::isFailing).toList();
+    }
+
+    private static void replace(ArchiveStore archive, String name, String text, String other) {
+        archive.put(
+                name,
+                new String(archive.get(name).orElseThrow(), ISO_8859_1)
+                        .replace(text, other)
+                        .getBytes(ISO_8859_1));
+    }
+
+    private void list(long account, ArchiveStore store) throws IOException {
+        Address address = FreePorts.next();
+        servers.put("http://" + address, new ArchiveServer(store, address));
+        vote(new Change.SetArchive(account, "http://" + address));
+    }
+
+    private void vote(Change change) {
+        long proposal = node.ledger.governance().proposalCount();
+        var actions = new ArrayList<>(List.of(node.sign(MEMBERS, new Operation.Propose(change))));
+        IntStream.range(1, 4)
+                .forEach(id -> actions.add(node.sign(MEMBERS + id, new Operation.Approve(proposal, change))));
+        actions.add(node.sign(MEMBERS, new Operation.Enact(proposal, change)));
+        node.order(actions);
+    }
+
+    private void pass(long blocks) {
+        LongStream.range(0, blocks).forEach(_ -> node.order(List.of()));
+    }
+}
