@@ -100,9 +100,10 @@ public final class DemoNetwork {
     }
 
     private Map<String, String> sharedSettings(Ports ports) {
-        return Map.of(
-                "other-nodes", ports.api().stream().map(api -> "http://" + api).collect(Collectors.joining(" ")),
-                "clock-offset-millis", String.valueOf(clockOffset.toMillis()));
+        String others = ports.api().stream().map(api -> "http://" + api).collect(Collectors.joining(" "));
+        return clockOffset.isZero()
+                ? Map.of("other-nodes", others)
+                : Map.of("other-nodes", others, "clock-offset-millis", String.valueOf(clockOffset.toMillis()));
     }
 
     private Genesis foundState(Roster roster, Optional<Address> archive) throws IOException {
