@@ -49,9 +49,7 @@ public sealed interface Fate {
 
     /** It takes longer than a node's search, but it is complete. */
     private static Optional<Long> search(Statement statement, long number) {
-        return Stream.generate(statement::next)
-                .takeWhile(Optional::isPresent)
-                .map(entry -> entry.orElseThrow().line())
+        return statement.entries().map(Statement.Entry::line)
                 .filter(line -> line.number() == number)
                 .map(StatementLine::position)
                 .findFirst();

@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import java.util.stream.Stream;
+
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
@@ -55,7 +57,7 @@ public final class Statement {
     /** @param balance after the line */
     public record Entry(StatementLine line, long balance) {}
 
-    private record Page(List<StatementLine> oldestFirst, LineChain before) {}
+    private record Page(LinePage proved, List<StatementLine> oldestFirst) {}
 
     private final LedgerClient client;
     private final long account;
@@ -112,6 +114,16 @@ public final class Statement {
         return new Statement(client, account, period, since);
     }
 
+    /** An account's chain as it was at a position that the client has seen passed. */
+    public static LineChain chainAt(LedgerClient client, long account, long position) {
+        LineChain chain = client.readNewest(new Query.OfAccount(account)).join().value().orElseThrow().lines();
+        while (chain.position() > position) {
+            LinePage page = pageOf(client, new Request.Lines(account, chain, 0, 1)).join().proved;
+            chain = page.through(position).walk(_ -> {});
+        }
+        return chain;
+    }
+
     public long account() {
         return account;
     }
@@ -125,9 +137,11 @@ public final class Statement {
         return closingBalance;
     }
 
-    /** The next line, the newest first; empty when the period has no more. */
-    public Optional<Entry> next() {
-        return hasLineFrom(period.fromMillis) ? Optional.of(take()) : Optional.empty();
+    /** The lines that are left, the newest first. They are fetched as the stream is read. */
+    public Stream<Entry> entries() {
+        return Stream.generate(() -> hasLineFrom(period.fromMillis) ? Optional.of(take()) : Optional.<Entry>empty())
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow);
     }
 
     /** Hands over the lines that are left, the newest first, and gives the opening balance. */
@@ -142,7 +156,7 @@ public final class Statement {
         if (unread.isEmpty() && earlier != null) {
             Page page = earlier.join();
             unread = new ArrayList<>(page.oldestFirst);
-            earlier = page.oldestFirst.getFirst().timeMillis() < period.fromMillis ? null : fetch(page.before);
+            earlier = page.oldestFirst.getFirst().timeMillis() < period.fromMillis ? null : fetch(page.proved.before());
         }
         return !unread.isEmpty() && unread.getLast().timeMillis() >= timeMillis;
     }
@@ -154,12 +168,13 @@ public final class Statement {
     }
 
     private @Nullable CompletableFuture<Page> fetch(LineChain end) {
-        if (end.isEmpty()) {
-            return null;
-        }
-        return client.lookUp(new Request.Lines(account, end, period.fromMillis, Integer.MAX_VALUE), response -> {
+        return end.isEmpty() ? null : pageOf(client, new Request.Lines(account, end, period.fromMillis, Integer.MAX_VALUE));
+    }
+
+    private static CompletableFuture<Page> pageOf(LedgerClient client, Request.Lines request) {
+        return client.lookUp(request, response -> {
             LinePage page = Checks.expect(Response.Lines.class, response).page();
-            return new Page(page.open(end), page.before());
+            return new Page(page, page.open(request.end()));
         });
     }
 }

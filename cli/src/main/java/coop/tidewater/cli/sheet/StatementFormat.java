@@ -1,5 +1,7 @@
 package coop.tidewater.cli.sheet;
 
+import java.util.Iterator;
+
 import static java.time.ZoneOffset.UTC;
 
 import coop.tidewater.cli.user.Words;
@@ -49,10 +51,20 @@ public enum StatementFormat {
         public void write(Statement statement, Hash network, Writer out) throws IOException {
             String from = ofxTime(statement.period().fromMillis());
             String until = ofxTime(statement.period().untilMillis());
-            out.write(OFX_HEAD.formatted(
+            out.write("""
+                    <?xml version="1.0" encoding="UTF-8" standalone="no"?>
+                    <?OFX OFXHEADER="200" VERSION="220" SECURITY="NONE" OLDFILEUID="NONE" NEWFILEUID="NONE"?>
+                    <OFX>
+                    <SIGNONMSGSRSV1><SONRS><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+                    <DTSERVER>%s</DTSERVER><LANGUAGE>ENG</LANGUAGE></SONRS></SIGNONMSGSRSV1>
+                    <BANKMSGSRSV1><STMTTRNRS><TRNUID>0</TRNUID><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
+                    <STMTRS><CURDEF>XXX</CURDEF>
+                    <BANKACCTFROM><BANKID>%s</BANKID><ACCTID>%s</ACCTID><ACCTTYPE>CHECKING</ACCTTYPE></BANKACCTFROM>
+                    <BANKTRANLIST><DTSTART>%s</DTSTART><DTEND>%s</DTEND>
+                    """.formatted(
                     until, network.toString().substring(0, 8), AccountName.of(statement.account()), from, until));
-            for (var next = statement.next(); next.isPresent(); next = statement.next()) {
-                StatementLine line = next.get().line();
+            for (Iterator<Statement.Entry> entries = statement.entries().iterator(); entries.hasNext(); ) {
+                StatementLine line = entries.next().line();
                 if (line.change() != 0) {
                     out.write("<STMTTRN><TRNTYPE>" + (line.change() > 0 ? "CREDIT" : "DEBIT") + "</TRNTYPE><DTPOSTED>"
                             + ofxTime(line.timeMillis()) + "</DTPOSTED><TRNAMT>" + line.change() + "</TRNAMT><FITID>"
@@ -61,31 +73,19 @@ public enum StatementFormat {
                             + memo(line.reference()) + "</STMTTRN>\n");
                 }
             }
-            out.write(OFX_TAIL.formatted(statement.closingBalance(), until, statement.read(_ -> {}), from));
+            out.write("""
+                    </BANKTRANLIST>
+                    <LEDGERBAL><BALAMT>%s</BALAMT><DTASOF>%s</DTASOF></LEDGERBAL>
+                    <BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
+                    <VALUE>%s</VALUE><DTASOF>%s</DTASOF></BAL></BALLIST>
+                    </STMTRS></STMTTRNRS></BANKMSGSRSV1>
+                    </OFX>
+                    """.formatted(statement.closingBalance(), until, statement.read(_ -> {}), from));
         }
     };
 
     private static final DateTimeFormatter OFX_TIME =
             DateTimeFormatter.ofPattern("yyyyMMddHHmmss").withZone(UTC);
-    private static final String OFX_HEAD = """
-            <?xml version="1.0" encoding="UTF-8" standalone="no"?>
-            <?OFX OFXHEADER="200" VERSION="220" SECURITY="NONE" OLDFILEUID="NONE" NEWFILEUID="NONE"?>
-            <OFX>
-            <SIGNONMSGSRSV1><SONRS><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
-            <DTSERVER>%s</DTSERVER><LANGUAGE>ENG</LANGUAGE></SONRS></SIGNONMSGSRSV1>
-            <BANKMSGSRSV1><STMTTRNRS><TRNUID>0</TRNUID><STATUS><CODE>0</CODE><SEVERITY>INFO</SEVERITY></STATUS>
-            <STMTRS><CURDEF>XXX</CURDEF>
-            <BANKACCTFROM><BANKID>%s</BANKID><ACCTID>%s</ACCTID><ACCTTYPE>CHECKING</ACCTTYPE></BANKACCTFROM>
-            <BANKTRANLIST><DTSTART>%s</DTSTART><DTEND>%s</DTEND>
-            """;
-    private static final String OFX_TAIL = """
-            </BANKTRANLIST>
-            <LEDGERBAL><BALAMT>%s</BALAMT><DTASOF>%s</DTASOF></LEDGERBAL>
-            <BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
-            <VALUE>%s</VALUE><DTASOF>%s</DTASOF></BAL></BALLIST>
-            </STMTRS></STMTTRNRS></BANKMSGSRSV1>
-            </OFX>
-            """;
 
     public abstract void write(Statement statement, Hash network, Writer out) throws IOException;
 

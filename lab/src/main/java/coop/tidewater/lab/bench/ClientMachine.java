@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.check.BooksCheck;
+import coop.tidewater.client.Endpoint;
+
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.abuse.Abusers;
@@ -239,7 +242,7 @@ final class ClientMachine implements AutoCloseable {
         List<Integer> current = audit.awaitNodesAt(finalPosition);
         Optional<Genesis> genesis = verifier.genesis();
         if (current.isEmpty() || genesis.isEmpty()) {
-            for (Promise unchecked : List.of(Promise.P1, Promise.P2, Promise.P3, Promise.CREDITS_CONSERVED)) {
+            for (Promise unchecked : List.of(Promise.P1, Promise.P2, Promise.P3, Promise.P8, Promise.CREDITS_CONSERVED)) {
                 findings.add(
                         unchecked,
                         "no node serves position %d, so there is no final order to check against"
@@ -255,9 +258,19 @@ final class ClientMachine implements AutoCloseable {
         progress.accept("reading the order");
         var chain = new ChainCheck(
                 stage.network(), genesis.get().header(), List.of(check), Optional.of(balances), findings);
-        FinalOrder order = new FinalOrder(stage, connections, current, chain, findings);
+        var books = new BooksCheck(plan.cast().accounts(), plan.cast()::startingCredits, plan.workload().seed(), findings);
+        FinalOrder order = new FinalOrder(stage, connections, current, chain, books, findings);
         order.followTo(readPosition, history.highestHeight());
         chain.finish(outages);
+        // Every share has followed the whole order, so one of them can ask for all.
+        if (stage.share().index() == 0) {
+            progress.accept("fetching old receipts and statements");
+            List<Endpoint> real = current.stream()
+                    .filter(node -> !connections.isPlayed(node))
+                    .map(node -> endpoints.get(node).forClients())
+                    .toList();
+            BooksAudit.run(stage.network(), real, chain.tip().position(), books, findings);
+        }
         return new ShareRecord.Order(chain.tip().position(), chain.derived(), check.recognised(), order.landmarks());
     }
 }

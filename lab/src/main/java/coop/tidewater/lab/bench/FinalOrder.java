@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.lab.check.BooksCheck;
+
 import coop.tidewater.lab.check.ChainCheck;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
@@ -26,15 +28,17 @@ final class FinalOrder {
     private final Connections connections;
     private final List<Integer> nodes;
     private final ChainCheck check;
+    private final BooksCheck books;
     private final Findings findings;
     private final Map<Long, String> landmarks = new TreeMap<>();
     private int turn;
 
-    FinalOrder(Stage stage, Connections connections, List<Integer> nodes, ChainCheck check, Findings findings) {
+    FinalOrder(Stage stage, Connections connections, List<Integer> nodes, ChainCheck check, BooksCheck books, Findings findings) {
         this.stage = stage;
         this.connections = connections;
         this.nodes = nodes;
         this.check = check;
+ this.books = books;
         this.findings = findings;
         turn = stage.share().index();
     }
@@ -81,7 +85,9 @@ final class FinalOrder {
 
     private void follow(Block block) {
         BlockHeader header = block.header();
-        check.follow(header, BlockBody.of(block));
+        BlockBody body = BlockBody.of(block);
+ check.follow(header, body);
+ books.follow(header, body);
         if (header.height() % LANDMARK_SPACING == 0) {
             landmarks.put(header.height(), header.hash(stage.network()).toString());
         }

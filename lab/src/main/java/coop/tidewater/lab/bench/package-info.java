@@ -7,7 +7,7 @@
  * Many machines   FleetCommand and its subcommands, Hosts
  * The clients     ClientMachine, NodeAccess, NodeWatch, NodeMeter
  * The faults      Timeline, Saboteur, Part, Departures, OperatorClients
- * The checks      NodeAudit, FinalOrder
+ * The checks      NodeAudit, FinalOrder, BooksAudit
  * </pre>
  */
 package coop.tidewater.lab.bench;

@@ -16,6 +16,8 @@ public enum Promise {
     P6,
     /** No client or member can stop a node: none exits or halts while an abuser acts, or afterwards. */
     P7,
+    /** Any receipt can be fetched again, and any statement is complete. */
+    P8,
     CREDITS_CONSERVED;
 
     /** Its name in a report. */

@@ -57,7 +57,10 @@ final class SweepSummary {
         failedSeeds().forEach(json.putArray("failed_seeds")::add);
         ObjectNode promises = json.putObject("promises");
         for (Promise promise : Promise.values()) {
-            promises.put(promise.label(), !broken.contains(promise));
+            // Simulated clients fetch no statements, so a sweep can break P8 but cannot vouch for it.
+            if (promise != Promise.P8 || broken.contains(promise)) {
+                promises.put(promise.label(), !broken.contains(promise));
+            }
         }
         json.put("simulated_seconds", Math.round(Micros.toSeconds(simulatedMicros)))
                 .put("offered", waits.offered())

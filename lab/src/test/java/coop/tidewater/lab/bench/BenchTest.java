@@ -29,7 +29,7 @@ class BenchTest {
                 .isEqualTo(report.at("/batches/0/payees").asLong());
         assertThat(report.at("/batches/1/paid").asLong()).as("in bulk").isEqualTo(600);
         assertThat(report.get("promises").propertyNames())
-                .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "P7", "credits_conserved");
+                .containsExactly("P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "credits_conserved");
         assertThat(report.get("faults"))
                 .hasSize(4)
                 .allMatch(fault -> fault.get("seconds_to_serve").asDouble() > 0)

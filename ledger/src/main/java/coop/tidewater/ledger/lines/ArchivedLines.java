@@ -19,6 +19,8 @@ public final class ArchivedLines implements LineSource {
     /** Far more than any index, directory, sheet or proof takes. */
     private static final int MAX_PIECE_BYTES = 8 << 20;
 
+    private static final int AHEAD_BYTES = 1 << 20;
+
     private final ArchiveReader archive;
     private final LineCatalogue catalogue;
 
@@ -33,6 +35,24 @@ public final class ArchivedLines implements LineSource {
                 .filter(volume -> volume.position() >= position)
                 .findFirst()
                 .map(volume -> open(archive, volume, 0));
+    }
+
+    /** Throws unless it has the line of one of this block's positions, drawn by lot. */
+    public void spotCheck(Block block, RandomGenerator random) {
+        List<BlockBody.Leaf> leaves = BlockBody.of(block).leaves();
+        if (leaves.isEmpty()) {
+            return;
+        }
+        int index = random.nextInt(leaves.size());
+        long position = block.header().firstPosition() + index;
+        SortedGroups volume = volumeAt(position).orElseThrow(() -> new ArchivedException("its lines end before position " + position));
+        StatementLine.forEachParty(leaves.get(index), account -> {
+            var lines = new ArrayList<StatementLine>();
+            volume.reaching(account, position).ifPresent(group -> group.page().walk(lines::add));
+            UnprovedException.check(
+                    lines.contains(StatementLine.of(account, leaves.get(index), position, block.header().timeMillis())),
+                    "its line for position " + position + " is missing or false");
+        });
     }
 
     /** The first proof of the account that was taken at that time or later, if there is one yet. */
@@ -74,8 +94,13 @@ public final class ArchivedLines implements LineSource {
         return low;
     }
 
-    /** @param aheadBytes how much to read at once, for whoever goes through all of it */
-    static SortedGroups open(ArchiveReader archive, LineCatalogue.Volume volume, int aheadBytes) {
+    /** For whoever goes through all of it. */
+    static SortedGroups all(ArchiveReader archive, LineCatalogue.Volume volume) {
+        return open(archive, volume, AHEAD_BYTES);
+    }
+
+    /** @param aheadBytes the least to read at once */
+    private static SortedGroups open(ArchiveReader archive, LineCatalogue.Volume volume, int aheadBytes) {
         List<SheetDirectory.Entry> parts = SheetDirectory.decode(whole(archive, volume.indexName()));
         return new SheetDirectory(
                 parts,

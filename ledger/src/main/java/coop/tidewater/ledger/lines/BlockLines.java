@@ -39,8 +39,13 @@ public final class BlockLines {
         Arrays.sort(lines);
     }
 
+    static BlockLines of(Block block) {
+        BlockHeader header = block.header();
+        return new BlockLines(BlockBody.of(block).leaves(), header.firstPosition(), header.timeMillis());
+    }
+
     /** Those that have lines, in order. */
-    public LongStream accounts() {
+    LongStream accounts() {
         return IntStream.range(0, lines.length)
                 .filter(line -> line == 0 || accountOf(line) != accountOf(line - 1))
                 .mapToLong(this::accountOf);

@@ -73,11 +73,28 @@ final class ChainTable {
                         .orElseGet(() -> new byte[ROW_BYTES])));
     }
 
-    void save(ArchiveStore store, LineCatalogue.Volume volume) {
+    void save(VolumeObjects objects) {
         for (int part = 0; part < parts.size(); part++) {
-            store.put(partName(volume, part), parts.get(part));
+            objects.put(partName(objects.volume(), part), parts.get(part));
         }
-        store.put(volume.name("chains"), new Encoder().varint(parts.size()).toBytes());
+        objects.put(objects.volume().name("chains"), new Encoder().varint(parts.size()).toBytes());
+    }
+
+    /** Extends the chains by the block's lines, and gives those. */
+    SortedGroups write(BlockLines lines) {
+        BlockLines.Slice all = lines.sliceFrom(0);
+        lines.accounts().forEach(account -> change(account, row -> row.with(all.write(account, row.chain()))));
+        return lines.written();
+    }
+
+    /** Extends the chains by lines that were written before. Each must follow the account's last, unless a gap lies between. */
+    void follow(SortedGroups volume, long gapEnd) {
+        volume.groups().forEachRemaining(group -> change(group.account(), row -> {
+            MalformedException.require(
+                    row.chain.equals(group.page().before()) || (gapEnd > 0 && group.after() <= gapEnd),
+                    "an account's lines do not follow one another");
+            return row.counting(group).with(group.page().walk(_ -> {}));
+        }));
     }
 
     long size() {
@@ -93,6 +110,7 @@ final class ChainTable {
     }
 
     private ByteBuffer rowOf(long account) {
+        MalformedException.require(account <= Integer.MAX_VALUE, "no account has so high a number");
         while (size() <= account) {
             parts.add(new byte[ROWS_PER_PART * ROW_BYTES]);
         }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
-/** Makes one volume of several that follow one another without a gap. */
+/** Makes one volume of several that follow one another. */
 public final class GroupMerge {
     private record Cursor(LineGroup group, Iterator<LineGroup> rest) implements Comparable<Cursor> {
         @Override
@@ -18,15 +18,19 @@ public final class GroupMerge {
 
     private GroupMerge() {}
 
-    /** An account's short groups become one, which saves all but one of their hashes. */
-    public static void merge(List<SortedGroups> volumes, Consumer<LineGroup> out) {
+    /**
+     * An account's short groups become one, which saves all but one of their hashes.
+     *
+     * @param gapEnd no line above this position is missing between them
+     */
+    public static void merge(List<SortedGroups> volumes, long gapEnd, Consumer<LineGroup> out) {
         var cursors = new PriorityQueue<Cursor>();
         volumes.forEach(volume -> advance(volume.groups(), cursors));
         LineGroup open = null;
         for (Cursor cursor; (cursor = cursors.poll()) != null; advance(cursor.rest, cursors)) {
             if (open == null) {
                 open = cursor.group;
-            } else if (open.account() == cursor.group.account() && open.page().lines().length < LineGroup.FULL_BYTES) {
+            } else if (open.account() == cursor.group.account() && cursor.group.after() > gapEnd && open.page().lines().length < LineGroup.FULL_BYTES) {
                 open = open.followedBy(cursor.group);
             } else {
                 out.accept(open);

@@ -19,15 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an archive's lines, from its blocks alone. Each call makes a volume. When enough of one level have gathered they are merged
- * into one of the next, so that a statement of a month is a few hundred volumes and not 200,000. One thread uses it.
+ * into one of the next, so that a month is a few hundred volumes and not 200,000.
  *
- * <p>It keeps nothing but what is in the store. After any failure, or a restart, it goes on from {@link #height()}.
+ * <p>It keeps nothing but what is in the store. After any failure, a restart or a {@linkplain #check check} that finds damage, it goes on
+ * from {@link #height()}. Any thread may use it.
  */
 public final class LineArchive {
-    /** Reads an account from the network. */
-    public interface Prover {
-        /** A verified answer to {@link Query.OfAccount}, at that position or later. Many threads call it at once. */
-        Answer prove(long account, long minPosition);
+    /** What it asks of the nodes. The answers are verified, and many threads ask at once. */
+    public interface Network {
+        /** The answer to {@link Query.OfAccount}, at that position or later. */
+        Answer account(long account, long minPosition);
+
+        /** The account's chain as it was at that position. It is asked only after a gap. */
+        LineChain chainAt(long account, long position);
     }
 
     /**
@@ -39,80 +43,131 @@ public final class LineArchive {
     }
 
     private static final int PART_BYTES = 8 << 20;
-    private static final int AHEAD_BYTES = 1 << 20;
-    private static final int PROOFS_AT_ONCE = 64;
+    private static final int QUESTIONS_AT_ONCE = 64;
 
     private final ArchiveStore store;
-    private final Prover prover;
+    private final Network network;
     private final Shape shape;
-    /** Null while it may be ahead of the store. */
+    private volatile LineCatalogue catalogue;
+    /** Null while it may not be that of the catalogue. */
     private @Nullable ChainTable table;
 
-    public LineArchive(ArchiveStore store, Prover prover, Shape shape) {
+    public LineArchive(ArchiveStore store, Network network, Shape shape) {
         this.store = store;
-        this.prover = prover;
+        this.network = network;
         this.shape = shape;
+        this.catalogue = storedCatalogue();
     }
 
-    /** It has the lines of all blocks up to this one. */
+    private LineCatalogue storedCatalogue() {
+        try {
+            return LineCatalogue.read(store);
+        } catch (MalformedException damaged) {
+            return LineCatalogue.EMPTY;
+        }
+    }
+
+    /** It has the lines of the blocks up to this one. */
     public long height() {
-        return LineCatalogue.read(store).height();
+        return catalogue.height();
     }
 
-    /** Takes verified, consecutive blocks. It passes over those that it has, and the others must follow them. */
-    public void add(List<Block> blocks) {
-        LineCatalogue catalogue = LineCatalogue.read(store);
-        List<Block> fresh = blocks.stream()
-                .filter(block -> block.header().height() > catalogue.height())
-                .toList();
-        if (fresh.isEmpty()) {
+    /**
+     * Takes verified, consecutive blocks, unless {@link #height()} is no longer what the caller saw. Any between that height and them
+     * are taken to be lost for good.
+     */
+    public synchronized void add(long heightSeen, List<Block> blocks) {
+        if (heightSeen != height()) {
             return;
         }
-        if (fresh.getFirst().header().height() != catalogue.height() + 1) {
-            throw new IllegalArgumentException("the archive's lines end with block " + catalogue.height());
+        Optional<ChainTable> known = table == null ? recall() : Optional.of(table);
+        if (known.isEmpty()) {
+            return;
         }
-        ChainTable chains = table == null || catalogue.volumes().isEmpty() ? recall(catalogue) : table;
+        ChainTable chains = known.get();
         table = null;
-        catalogue.retired().forEach(this::delete);
+        catalogue.retired().forEach(volume -> new VolumeObjects(store, volume).delete());
         var volumes = new ArrayList<>(catalogue.volumes());
-        volumes.add(write(fresh, chains));
+        volumes.add(write(blocks, chains));
         List<LineCatalogue.Volume> retired = mergeNewest(volumes, chains);
-        store.put(LineCatalogue.NAME, new LineCatalogue(volumes, retired).bytes());
+        publish(new LineCatalogue(volumes, retired));
         table = chains;
     }
 
-    private ChainTable recall(LineCatalogue catalogue) {
-        List<LineCatalogue.Volume> finals = catalogue.finalVolumes();
-        ChainTable chains = finals.isEmpty() ? new ChainTable() : ChainTable.load(store, finals.getLast());
-        for (LineCatalogue.Volume volume :
-                catalogue.volumes().subList(finals.size(), catalogue.volumes().size())) {
-            open(volume)
-                    .groups()
-                    .forEachRemaining(group -> chains.change(group.account(), row -> {
-                        MalformedException.require(
-                                row.chain().equals(group.page().before()), "the lines are damaged");
-                        return row.counting(group).with(group.page().walk(_ -> {}));
-                    }));
+    /**
+     * Goes over all that is stored, and gives up the first volume that is damaged and all after it, which are then written again.
+     *
+     * @param pacing runs each step, and may rest between them
+     */
+    public void check(Consumer<Runnable> pacing) {
+        pacing.accept(this::restoreCatalogue);
+        catalogue.volumes().forEach(volume -> pacing.accept(() -> keepIfIntact(volume)));
+    }
+
+    private synchronized void restoreCatalogue() {
+        if (!storedCatalogue().equals(catalogue)) {
+            publish(catalogue);
         }
-        return chains;
+    }
+
+    /** One that has been merged away meanwhile is no loss. */
+    private boolean keepIfIntact(LineCatalogue.Volume volume) {
+        if (new VolumeObjects(store, volume).areIntact()) {
+            return true;
+        }
+        synchronized (this) {
+            int place = catalogue.volumes().indexOf(volume);
+            if (place >= 0) {
+                table = null;
+                // Some of these will be written again under the same names, so none may be left to be deleted later.
+                catalogue.retired().forEach(old -> new VolumeObjects(store, old).delete());
+                publish(new LineCatalogue(List.copyOf(catalogue.volumes().subList(0, place)), List.of()));
+            }
+        }
+        return false;
+    }
+
+    private void publish(LineCatalogue next) {
+        store.put(LineCatalogue.NAME, next.bytes());
+        catalogue = next;
+    }
+
+    /** Empty if it met damage, and so has lowered its height. */
+    private Optional<ChainTable> recall() {
+        List<LineCatalogue.Volume> volumes = catalogue.volumes();
+        int finals = catalogue.finalVolumes().size();
+        if (!volumes.stream().skip(Math.max(0, finals - 1)).allMatch(this::keepIfIntact)) {
+            return Optional.empty();
+        }
+        ChainTable chains = finals == 0 ? new ChainTable() : ChainTable.load(store, volumes.get(finals - 1));
+        volumes.stream().skip(finals).forEach(volume -> chains.follow(ArchivedLines.all(store, volume), volume.gapEnd()));
+        return Optional.of(chains);
     }
 
     private LineCatalogue.Volume write(List<Block> blocks, ChainTable chains) {
-        List<SortedGroups> ofBlocks =
-                blocks.stream().map(block -> linesOf(block, chains)).toList();
+        BlockHeader first = blocks.getFirst().header();
         BlockHeader last = blocks.getLast().header();
-        var writer =
-                new VolumeWriter(new LineCatalogue.Volume(0, last.height(), last.position(), last.timeMillis(), 0));
-        GroupMerge.merge(ofBlocks, writer.andThen(group -> chains.change(group.account(), row -> row.counting(group))));
-        return writer.finish();
+        long gapEnd = first.height() == height() + 1 ? catalogue.gapEnd() : first.firstPosition() - 1;
+        var ofBlocks = new ArrayList<SortedGroups>();
+        for (Block block : blocks) {
+            BlockLines lines = BlockLines.of(block);
+            if (gapEnd > 0) {
+                bridge(lines.accounts(), chains, gapEnd, block.header().firstPosition() - 1);
+            }
+            ofBlocks.add(chains.write(lines));
+        }
+        var objects = new VolumeObjects(store, new LineCatalogue.Volume(0, last.height(), last.position(), last.timeMillis(), gapEnd));
+        writeParts(ofBlocks, objects, group -> chains.change(group.account(), row -> row.counting(group)));
+        objects.finish();
+        return objects.volume();
     }
 
-    private static SortedGroups linesOf(Block block, ChainTable chains) {
-        BlockHeader header = block.header();
-        var lines = new BlockLines(BlockBody.of(block).leaves(), header.firstPosition(), header.timeMillis());
-        BlockLines.Slice all = lines.sliceFrom(0);
-        lines.accounts().forEach(account -> chains.change(account, row -> row.with(all.write(account, row.chain()))));
-        return lines.written();
+    /** An account may have had lines in the gap, so its chain is asked for when its first line after the gap comes. */
+    private void bridge(LongStream accounts, ChainTable chains, long gapEnd, long position) {
+        askAll(
+                accounts.filter(account -> chains.get(account).chain().position() <= gapEnd),
+                account -> network.chainAt(account, position),
+                (account, chain) -> chains.change(account, row -> row.with(chain)));
     }
 
     /** Gives the volumes that it has replaced. */
@@ -121,56 +176,62 @@ public final class LineArchive {
         for (int level = 0; level < LineCatalogue.FINAL_LEVEL; level++) {
             int first = volumes.size() - shape.volumesPerMerge;
             if (first < 0 || volumes.get(first).level() != level) {
-                return retired;
+                break;
             }
             List<LineCatalogue.Volume> newest = volumes.subList(first, volumes.size());
-            LineCatalogue.Volume last = newest.getLast();
-            var writer = new VolumeWriter(
-                    new LineCatalogue.Volume(level + 1, last.height(), last.position(), last.timeMillis(), 0));
-            GroupMerge.merge(newest.stream().map(this::open).toList(), writer);
+            if (!newest.stream().allMatch(this::keepIfIntact)) {
+                throw new UnprovedException("some of its lines were damaged, and are being written again");
+            }
+            var objects = new VolumeObjects(store, newest.getLast().oneLevelUp());
+            writeParts(newest.stream().map(volume -> ArchivedLines.all(store, volume)).toList(), objects, _ -> {});
             retired.addAll(newest);
             newest.clear();
-            volumes.add(writer.finish());
+            volumes.add(objects.volume());
+            if (objects.volume().level() == LineCatalogue.FINAL_LEVEL) {
+                prove(volumes.size(), objects, chains);
+                chains.save(objects);
+            }
+            objects.finish();
         }
-        prove(volumes, chains);
-        chains.save(store, volumes.getLast());
         return retired;
     }
 
     /** A proof may be of any later block, so an archive that is catching up makes correct ones, which only save less. */
-    private void prove(List<LineCatalogue.Volume> finalVolumes, ChainTable chains) {
-        LineCatalogue.Volume volume = finalVolumes.getLast();
+    private void prove(int finalVolumes, VolumeObjects objects, ChainTable chains) {
         var proofs = new Encoder();
-        LongStream.range(0, chains.size())
-                .filter(account -> chains.get(account).unproved() >= shape.linesPerProof)
-                .boxed()
-                .gather(Gatherers.mapConcurrent(
-                        PROOFS_AT_ONCE, account -> Map.entry(account, prover.prove(account, volume.position()))))
-                .forEachOrdered(proved -> {
+        askAll(
+                LongStream.range(0, chains.size()).filter(account -> chains.get(account).unproved() >= shape.linesPerProof),
+                account -> network.account(account, objects.volume().position()),
+                (account, answer) -> {
                     int start = proofs.size();
-                    proved.getValue().encode(proofs);
-                    var place = new ChainTable.Proof(finalVolumes.size(), start, proofs.size() - start);
-                    chains.change(proved.getKey(), row -> row.provedBy(place));
+                    answer.encode(proofs);
+                    var place = new ChainTable.Proof(finalVolumes, start, proofs.size() - start);
+                    chains.change(account, row -> row.provedBy(place));
                 });
-        store.put(volume.proofsName(), proofs.toBytes());
+        objects.put(objects.volume().proofsName(), proofs.toBytes());
     }
 
-    private SortedGroups open(LineCatalogue.Volume volume) {
-        return ArchivedLines.open(store, volume, AHEAD_BYTES);
+    /** The answers are taken on this thread, in order. */
+    private static <T> void askAll(LongStream accounts, LongFunction<T> ask, BiConsumer<Long, T> take) {
+        accounts.boxed()
+                .gather(Gatherers.mapConcurrent(QUESTIONS_AT_ONCE, account -> Map.entry(account, ask.apply(account))))
+                .forEachOrdered(answer -> take.accept(answer.getKey(), answer.getValue()));
     }
 
-    private void delete(LineCatalogue.Volume volume) {
-        IntStream.range(0, volume.parts()).forEach(part -> store.delete(volume.partName(part)));
-        store.delete(volume.indexName());
+    private static void writeParts(List<SortedGroups> sources, VolumeObjects objects, Consumer<LineGroup> onGroup) {
+        var writer = new PartWriter(objects);
+        GroupMerge.merge(sources, objects.volume().gapEnd(), writer.andThen(onGroup));
+        writer.closePart();
+        objects.put(objects.volume().indexName(), SheetDirectory.encode(writer.parts));
     }
 
-    private final class VolumeWriter implements Consumer<LineGroup> {
-        private final LineCatalogue.Volume volume;
+    private static final class PartWriter implements Consumer<LineGroup> {
+        private final VolumeObjects objects;
         private final List<SheetDirectory.Entry> parts = new ArrayList<>();
         private SheetWriter sheets = new SheetWriter();
 
-        VolumeWriter(LineCatalogue.Volume volume) {
-            this.volume = volume;
+        PartWriter(VolumeObjects objects) {
+            this.objects = objects;
         }
 
         @Override
@@ -181,20 +242,13 @@ public final class LineArchive {
             }
         }
 
-        LineCatalogue.Volume finish() {
-            closePart();
-            store.put(volume.indexName(), SheetDirectory.encode(parts));
-            return new LineCatalogue.Volume(
-                    volume.level(), volume.height(), volume.position(), volume.timeMillis(), parts.size());
-        }
-
-        private void closePart() {
+        void closePart() {
             SheetWriter.Written written = sheets.finish();
             if (!written.sheets().isEmpty()) {
                 byte[] directory = SheetDirectory.encode(written.entries());
                 var part = new Encoder(directory.length + (int) sheets.sizeBytes()).raw(directory);
                 written.sheets().forEach(part::raw);
-                store.put(volume.partName(parts.size()), part.buffer());
+                objects.put(objects.volume().partName(parts.size()), part.buffer());
                 parts.add(SheetDirectory.Entry.above(written.entries(), directory.length));
             }
             sheets = new SheetWriter();

@@ -6,7 +6,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 
 /**
- * An archive's volumes of lines, which follow one another from the genesis without a gap. It is the one object of theirs that is
+ * An archive's volumes of lines, which follow one another from the genesis. It is the one object of theirs that is
  * ever replaced, and it is written after those that it names.
  *
  * @param retired volumes that the last change merged away. They are deleted with the next, when no reader has them open any more
@@ -19,8 +19,16 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
 
     private static final int MAX_BYTES = 16 << 20;
 
-    /** It ends with the block of that height, position and time. */
-    record Volume(int level, long height, long position, long timeMillis, int parts) {
+    /**
+     * It ends with the block of that height, position and time.
+     *
+     * @param gapEnd the last position so far whose block the archive never got, which only a vote allows; or 0
+     */
+    record Volume(int level, long height, long position, long timeMillis, long gapEnd) {
+        Volume oneLevelUp() {
+            return new Volume(level + 1, height, position, timeMillis, gapEnd);
+        }
+
         String name(String object) {
             return "lines/%d/%012d/%s".formatted(level, height, object);
         }
@@ -39,11 +47,11 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
 
         private static Volume decode(Decoder in) {
             return new Volume(
-                    in.varint(FINAL_LEVEL), in.varint(), in.varint(), in.varint(), in.varint(Integer.MAX_VALUE));
+                    in.varint(FINAL_LEVEL), in.varint(), in.varint(), in.varint(), in.varint());
         }
 
         private void encode(Encoder out) {
-            out.varint(level).varint(height).varint(position).varint(timeMillis).varint(parts);
+            out.varint(level).varint(height).varint(position).varint(timeMillis).varint(gapEnd);
         }
     }
 
@@ -65,6 +73,10 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
 
     long height() {
         return volumes.isEmpty() ? 0 : volumes.getLast().height;
+    }
+
+    long gapEnd() {
+        return volumes.isEmpty() ? 0 : volumes.getLast().gapEnd;
     }
 
     /** They come first. */

@@ -87,7 +87,7 @@ public final class RecentLines implements LineSource {
         BlockHeader last = blocks.getLast().block;
         if (!saved.containsKey(last.position())) {
             var writer = new SheetWriter();
-            GroupMerge.merge(blocks.stream().map(Unsaved::lines).toList(), writer);
+            GroupMerge.merge(blocks.stream().map(Unsaved::lines).toList(), 0, writer);
             SheetWriter.Written written = writer.finish();
             var volume = new Saved(after, last.height(), writer.sizeBytes());
             var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);

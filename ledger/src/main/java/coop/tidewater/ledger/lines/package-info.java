@@ -5,7 +5,8 @@
  * Making    BlockLines turns a block into LineGroups, and extends the accounts' chains
  * Sorting   a SheetWriter packs groups into Sheets under a SheetDirectory; both are SortedGroups, which GroupMerge merges
  * A node    RecentLines, a LineSource
- * Archives  LineArchive writes the volumes, with a LineCatalogue and a ChainTable; ArchivedLines, a LineSource, reads them
+ * Archives  LineArchive writes the volumes, with a LineCatalogue, VolumeObjects and a ChainTable;
+ *           ArchivedLines, a LineSource, reads them, and LineAudit checks them
  * </pre>
  */
 package coop.tidewater.ledger.lines;

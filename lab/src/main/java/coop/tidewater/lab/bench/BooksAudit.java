@@ -1,0 +1,84 @@
+package coop.tidewater.lab.bench;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import coop.tidewater.lab.check.BooksCheck;
+import java.util.Collections;
+import java.util.concurrent.CompletionException;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.Fate;
+import coop.tidewater.lab.check.Findings;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import java.util.List;
+import coop.tidewater.client.Patience;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.client.Statement;
+
+/** Fetches old receipts and whole statements as members would, with the shipped library, for a {@link BooksCheck}. */
+final class BooksAudit {
+    /** Each begins at another node. */
+    private static final int MAX_CLIENTS = 8;
+
+    private static final int FETCHES_AT_ONCE = 16;
+    /** Each failure takes a client's whole patience, and a few say all that there is to say. */
+    private static final int MAX_FAILURES = FETCHES_AT_ONCE;
+
+    private final List<LedgerClient> clients;
+    private final Findings findings;
+    private final AtomicInteger turn = new AtomicInteger();
+    private final AtomicInteger failures = new AtomicInteger();
+
+    private BooksAudit(List<LedgerClient> clients, Findings findings) {
+        this.clients = clients;
+        this.findings = findings;
+    }
+
+    static void run(Hash network, List<Endpoint> nodes, long position, BooksCheck check, Findings findings) {
+        var clients = new ArrayList<LedgerClient>();
+        try {
+            while (clients.size() < Math.min(MAX_CLIENTS, nodes.size())) {
+                var order = new ArrayList<>(nodes);
+                Collections.rotate(order, -clients.size());
+                clients.add(LedgerClient.of(network, order, Patience.BULK));
+                clients.getLast().haveSeen(position);
+            }
+            var audit = new BooksAudit(clients, findings);
+            audit.each(
+                    check.receiptsToFetch(),
+                    drawn -> "the receipt at position " + drawn.placement().position(),
+                    (client, drawn) -> check.fetched(drawn, Fate.of(client, drawn.action())));
+            audit.each(
+                    check.accountsToFetch(),
+                    account -> "the statement of account " + account,
+                    (client, account) -> check.fetched(account, statementOf(client, account).entries()));
+        } finally {
+            clients.forEach(LedgerClient::close);
+        }
+    }
+
+    private static Statement statementOf(LedgerClient client, int account) {
+        return Statement.of(
+                client, account, Statement.Period.ALL, client.readNewest(new Query.OfAccount(account)).join());
+    }
+
+    private <T> void each(List<T> wanted, Function<T, String> name, BiConsumer<LedgerClient, T> fetch) {
+        wanted.stream()
+                .takeWhile(_ -> failures.get() < MAX_FAILURES)
+                .gather(Gatherers.mapConcurrent(FETCHES_AT_ONCE, one -> {
+                    try {
+                        fetch.accept(clients.get(turn.getAndIncrement() % clients.size()), one);
+                    } catch (CompletionException | LedgerException e) {
+                        failures.incrementAndGet();
+                        findings.add(Promise.P8, "no node gave " + name.apply(one) + ": " + e.getMessage());
+                    }
+                    return one;
+                }))
+                .forEach(_ -> {});
+    }
+}

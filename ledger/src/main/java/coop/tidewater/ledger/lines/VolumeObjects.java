@@ -1,0 +1,66 @@
+package coop.tidewater.ledger.lines;
+
+/** Writes a volume's objects, and last a list of their hashes, by which the archive finds out later that one is lost or damaged. */
+final class VolumeObjects {
+    private record Listed(String name, Hash hash) {}
+
+    private final ArchiveStore store;
+    private final LineCatalogue.Volume volume;
+    private final List<Listed> written = new ArrayList<>();
+
+    VolumeObjects(ArchiveStore store, LineCatalogue.Volume volume) {
+        this.store = store;
+        this.volume = volume;
+    }
+
+    LineCatalogue.Volume volume() {
+        return volume;
+    }
+
+    void put(String name, byte[] bytes) {
+        store.put(name, bytes);
+        written.add(new Listed(name, Hash.of(bytes)));
+    }
+
+    /** Reads all of them back. */
+    void finish() {
+        store.put(
+                listName(),
+                new Encoder()
+                        .list(written, (object, out) -> object.hash.encode(out.text(object.name)))
+                        .toBytes());
+        UnprovedException.check(areIntact(), "the lines were not read back as they were written");
+    }
+
+    /** It throws only if the store cannot be read. */
+    boolean areIntact() {
+        List<Listed> objects = listed();
+        return !objects.isEmpty()
+                && objects.stream()
+                        .allMatch(object ->
+                                store.get(object.name).map(Hash::of).equals(Optional.of(object.hash)));
+    }
+
+    void delete() {
+        listed().forEach(object -> store.delete(object.name));
+        store.delete(listName());
+    }
+
+    /** A list that is damaged names nothing, and above all nothing outside its volume. */
+    private List<Listed> listed() {
+        try {
+            List<Listed> objects = store.get(listName())
+                    .map(bytes -> Decoder.whole(
+                            bytes, in -> in.list(1 << 20, one -> new Listed(one.text(100), Hash.decode(one)))))
+                    .orElse(List.of());
+            String form = Pattern.quote(volume.name("")) + "[a-z0-9-]+";
+            return objects.stream().allMatch(object -> object.name.matches(form)) ? objects : List.of();
+        } catch (MalformedException e) {
+            return List.of();
+        }
+    }
+
+    private String listName() {
+        return volume.name("hashes");
+    }
+}

@@ -1,0 +1,189 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** An archive that has only the blocks, against the naive state's lines. Three volumes make one of the next level. */
+class LineArchiveTest {
+    private static final int BLOCKS = 100;
+    private static final int BLOCKS_PER_VOLUME = 2;
+    private static final RandomHistory HISTORY = new RandomHistory(3, BLOCKS);
+
+    private final Ledger ledger = HISTORY.town.open();
+    private final MemoryArchive store = new MemoryArchive();
+    private boolean isNetworkDown;
+
+    private LineArchive open() {
+        var network = new LineArchive.Network() {
+            @Override
+            public Answer account(long account, long minPosition) {
+                if (isNetworkDown) {
+                    throw new IllegalStateException("no node answers");
+                }
+                return ledger.read(new Query.OfAccount(account));
+            }
+
+            @Override
+            public LineChain chainAt(long account, long position) {
+                LineChain chain = LineChain.EMPTY;
+                for (StatementLine line : linesOf(account)) {
+                    chain = line.position() <= position ? chain.extend(line, new Encoder()) : chain;
+                }
+                return chain;
+            }
+        };
+        return new LineArchive(store, network, new LineArchive.Shape(3, 50));
+    }
+
+    private static List<StatementLine> linesOf(long account) {
+        return HISTORY.naive.lines.getOrDefault(account, List.of());
+    }
+
+    /** The ledger goes no further than the archive needs. */
+    private List<Block> blocksAfter(long height) {
+        while (ledger.applied().height() < height + BLOCKS_PER_VOLUME) {
+            ledger.certify(Town.certified(HISTORY.applyNext(ledger)));
+        }
+        return ledger.blocks(height + 1, BLOCKS_PER_VOLUME, Long.MAX_VALUE);
+    }
+
+    private void fill(LineArchive archive, long height) {
+        while (archive.height() < height) {
+            archive.add(archive.height(), blocksAfter(archive.height()));
+        }
+    }
+
+    /** As far back as the archive can prove them. */
+    private List<StatementLine> read(long account, LineChain end) {
+        var source = new ArchivedLines(store);
+        var lines = new ArrayList<StatementLine>();
+        for (LineChain chain = end; !chain.isEmpty(); ) {
+            long position = chain.position();
+            Optional<LinePage> page = source.volumeAt(position)
+                    .flatMap(volume -> volume.reaching(account, position))
+                    .map(group -> group.page().through(position))
+                    .filter(found -> found.walk(_ -> {}).position() == position);
+            if (page.isEmpty()) {
+                break;
+            }
+            lines.addAll(0, page.get().open(chain));
+            chain = page.get().before();
+        }
+        return lines;
+    }
+
+    private void assertHasLinesAfter(long position) {
+        for (int account = 0; account < HISTORY.naive.accountList.size(); account++) {
+            List<StatementLine> wanted = linesOf(account).stream()
+                    .filter(line -> line.position() > position)
+                    .toList();
+            assertThat(read(account, HISTORY.naive.accountList.get(account).lines()).stream()
+                            .filter(line -> line.position() > position))
+                    .containsExactlyElementsOf(wanted);
+        }
+    }
+
+    private void audit() {
+        var audit = new LineAudit(store);
+        ledger.blocks(1, Long.MAX_VALUE).forEach(audit::check);
+    }
+
+    @Test
+    void itHasEveryLineThroughRestartsAndFailedMerges() {
+        var random = new Random(1);
+        LineArchive archive = open();
+        int failures = 0;
+        while (archive.height() < BLOCKS) {
+            archive = random.nextInt(4) == 0 ? open() : archive;
+            isNetworkDown = random.nextBoolean();
+            try {
+                archive.add(archive.height(), blocksAfter(archive.height()));
+            } catch (IllegalStateException e) {
+                failures++;
+            }
+        }
+        assertThat(failures).isPositive();
+        assertHasLinesAfter(0);
+        audit();
+        assertThat(store.names().stream().filter(name -> name.endsWith("/index")))
+                .as("5 final volumes, 1 of the middle level and 2 new ones")
+                .hasSize(8);
+    }
+
+    @Test
+    void anOldPeriodHasAProofSoonAfterItAndAnOldNumberIsFoundDirectly() {
+        fill(open(), BLOCKS);
+        var source = new ArchivedLines(store);
+        long account = 1;
+        long timeMillis = HISTORY.step(20).timeMillis();
+
+        Answer proof = source.proofSince(account, timeMillis).orElseThrow();
+        assertThat(proof.anchor().header().height()).isBetween(36L, 54L);
+        LineChain chain = proof.open(new Query.OfAccount(account)).orElseThrow().lines();
+        assertThat(read(account, chain))
+                .isEqualTo(linesOf(account).stream()
+                        .filter(line -> line.position() <= proof.position())
+                        .toList());
+        assertThat(source.proofSince(account, HISTORY.step(BLOCKS).timeMillis())).isEmpty();
+
+        StatementLine signed = read(account, chain).stream()
+                .filter(line -> line.number() != StatementLine.NOT_SIGNED)
+                .findFirst()
+                .orElseThrow();
+        assertThat(source.likeliestFor(account, signed.number()).map(volume -> volume.positionOf(account, signed.number())))
+                .contains(OptionalLong.of(signed.position()));
+    }
+
+    @Test
+    void anyObjectThatIsDamagedIsWrittenAgain() {
+        LineArchive archive = open();
+        fill(archive, BLOCKS);
+        var random = new Random(2);
+        for (int round = 0; round < 12; round++) {
+            List<String> names = store.names();
+            String name = round == 0 ? "lines/catalogue" : names.get(random.nextInt(names.size()));
+            byte[] bytes = store.get(name).orElseThrow();
+            if (bytes.length == 0 || random.nextBoolean()) {
+                store.delete(name);
+            } else {
+                bytes[random.nextInt(bytes.length)] ^= 1;
+                store.put(name, bytes);
+            }
+            archive.check(Runnable::run);
+            fill(archive, BLOCKS);
+            assertHasLinesAfter(0);
+        }
+    }
+
+    @Test
+    void anAuditAndASpotCheckFindAChangedLine() {
+        fill(open(), BLOCKS);
+        Block first = ledger.blocks(1, Long.MAX_VALUE).stream()
+                .filter(block -> block.header().actionCount() > 0)
+                .findFirst()
+                .orElseThrow();
+        new ArchivedLines(store).spotCheck(first, new Random(1));
+
+        // Every line of that block becomes a millisecond earlier or later.
+        String name = "lines/2/000000000018/part-0";
+        var hex = HexFormat.of();
+        long time = first.header().timeMillis();
+        store.put(name, hex.parseHex(hex.formatHex(store.get(name).orElseThrow())
+                .replace(hex.formatHex(new Encoder().varint(time).toBytes()), hex.formatHex(new Encoder().varint(time ^ 1).toBytes()))));
+
+        assertThatThrownBy(this::audit).isInstanceOfAny(UnprovedException.class, MalformedException.class);
+        assertThatThrownBy(() -> new ArchivedLines(store).spotCheck(first, new Random(1))).isInstanceOf(UnprovedException.class);
+    }
+
+    @Test
+    void itGoesOnAfterBlocksThatWereLetGo() {
+        LineArchive archive = open();
+        fill(archive, 10);
+        List<Block> afterGap = blocksAfter(30);
+        archive.add(10, afterGap);
+        fill(archive, 34);
+        fill(open(), BLOCKS);
+
+        assertHasLinesAfter(afterGap.getFirst().header().firstPosition() - 1);
+    }
+}
