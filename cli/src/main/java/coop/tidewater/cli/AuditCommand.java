@@ -74,6 +74,7 @@ final class AuditCommand implements Task {
         var audit = new ArchiveAudit(locations.toRead(subject), id);
         ArchiveAudit.Report report = founding == null ? audit.run(Optional.empty()) : replay(audit, founding);
         home.say("The archive holds " + report.pages() * Post.PER_PAGE + " posts, as certified, and no erased text.");
+        home.say("Its statements' lines are those of the blocks up to " + report.linesHeight() + ".");
         report(report.blocks());
     }
 

@@ -9,10 +9,12 @@ import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Statement;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.ArchivedPosts;
@@ -33,7 +35,9 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +173,7 @@ class ArchivesTest {
                         .isEqualTo(receipt.block().header().stateRoot());
             }
         }
+        checkTheBooks(List.of(paid, bounced), receipts);
         succeeds("space erase 1 --as alice");
         assertThat(succeeds("audit s3://ledger/commons --s3-endpoint " + s3.endpoint))
                 .contains("512 posts");
@@ -176,6 +181,33 @@ class ArchivesTest {
         inBucket.close();
         assertThatThrownBy(() -> textOf(client.nodes().getFirst(), 0))
                 .hasMessageContainingAll("post 0", "none gave it", second.toString());
+        assertThat(fails("statement bob --timeout 2"))
+                .contains("the lines of account 1-95", "none gave it", second.toString());
+    }
+
+    private void checkTheBooks(List<Action> actions, List<Receipt> receipts) throws IOException {
+        for (int i = 0; i < actions.size(); i++) {
+            assertThat(((Fate.Applied) Fate.of(client, actions.get(i)))
+                            .receipt()
+                            .inclusion())
+                    .isEqualTo(receipts.get(i).inclusion());
+        }
+        assertThat(Statement.of(client, wallet.account("alice"), Statement.Period.ALL)
+                        .entries())
+                .hasSize(POSTS + actions.size());
+        assertThat(succeeds("statement alice")).contains(",-25,975", "refused: insufficient funds");
+        try (var feed = client.nodes()
+                .getFirst()
+                .endpoint()
+                .uri("/v1/feed?after=0&account=1")
+                .toURL()
+                .openStream()) {
+            assertThat(new BufferedReader(new InputStreamReader(feed, UTF_8))
+                            .lines()
+                            .filter(line -> line.contains("\"path\""))
+                            .findFirst())
+                    .hasValueSatisfying(entry -> assertThat(entry).contains("\"amount\":25"));
+        }
     }
 
     private void replaceTheDiskOf(int id) throws IOException, InterruptedException {

@@ -10,7 +10,6 @@ import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 
 /** What became of an action, however long ago it was sent. Each answer is proved. */
 public sealed interface Fate {
@@ -49,7 +48,9 @@ public sealed interface Fate {
 
     /** It takes longer than a node's search, but it is complete. */
     private static Optional<Long> search(Statement statement, long number) {
-        return statement.entries().map(Statement.Entry::line)
+        return statement
+                .entries()
+                .map(Statement.Entry::line)
                 .filter(line -> line.number() == number)
                 .map(StatementLine::position)
                 .findFirst();

@@ -1,7 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.stream.Stream;
-
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,9 +115,14 @@ public final class Statement {
 
     /** An account's chain as it was at a position that the client has seen passed. */
     public static LineChain chainAt(LedgerClient client, long account, long position) {
-        LineChain chain = client.readNewest(new Query.OfAccount(account)).join().value().orElseThrow().lines();
+        LineChain chain = client.readNewest(new Query.OfAccount(account))
+                .join()
+                .value()
+                .orElseThrow()
+                .lines();
         while (chain.position() > position) {
-            LinePage page = pageOf(client, new Request.Lines(account, chain, 0, 1)).join().proved;
+            LinePage page =
+                    pageOf(client, new Request.Lines(account, chain, 0, 1)).join().proved;
             chain = page.through(position).walk(_ -> {});
         }
         return chain;
@@ -168,7 +172,9 @@ public final class Statement {
     }
 
     private @Nullable CompletableFuture<Page> fetch(LineChain end) {
-        return end.isEmpty() ? null : pageOf(client, new Request.Lines(account, end, period.fromMillis, Integer.MAX_VALUE));
+        return end.isEmpty()
+                ? null
+                : pageOf(client, new Request.Lines(account, end, period.fromMillis, Integer.MAX_VALUE));
     }
 
     private static CompletableFuture<Page> pageOf(LedgerClient client, Request.Lines request) {

@@ -3,6 +3,27 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.lines.ArchivedLines;
+import coop.tidewater.ledger.lines.LineArchive;
+import coop.tidewater.ledger.lines.LineAudit;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
 /** An archive that has only the blocks, against the naive state's lines. Three volumes make one of the next level. */
 class LineArchiveTest {
     private static final int BLOCKS = 100;
@@ -124,13 +145,15 @@ class LineArchiveTest {
                 .isEqualTo(linesOf(account).stream()
                         .filter(line -> line.position() <= proof.position())
                         .toList());
-        assertThat(source.proofSince(account, HISTORY.step(BLOCKS).timeMillis())).isEmpty();
+        assertThat(source.proofSince(account, HISTORY.step(BLOCKS).timeMillis()))
+                .isEmpty();
 
         StatementLine signed = read(account, chain).stream()
                 .filter(line -> line.number() != StatementLine.NOT_SIGNED)
                 .findFirst()
                 .orElseThrow();
-        assertThat(source.likeliestFor(account, signed.number()).map(volume -> volume.positionOf(account, signed.number())))
+        assertThat(source.likeliestFor(account, signed.number())
+                        .map(volume -> volume.positionOf(account, signed.number())))
                 .contains(OptionalLong.of(signed.position()));
     }
 
@@ -168,11 +191,16 @@ class LineArchiveTest {
         String name = "lines/2/000000000018/part-0";
         var hex = HexFormat.of();
         long time = first.header().timeMillis();
-        store.put(name, hex.parseHex(hex.formatHex(store.get(name).orElseThrow())
-                .replace(hex.formatHex(new Encoder().varint(time).toBytes()), hex.formatHex(new Encoder().varint(time ^ 1).toBytes()))));
+        store.put(
+                name,
+                hex.parseHex(hex.formatHex(store.get(name).orElseThrow())
+                        .replace(
+                                hex.formatHex(new Encoder().varint(time).toBytes()),
+                                hex.formatHex(new Encoder().varint(time ^ 1).toBytes()))));
 
         assertThatThrownBy(this::audit).isInstanceOfAny(UnprovedException.class, MalformedException.class);
-        assertThatThrownBy(() -> new ArchivedLines(store).spotCheck(first, new Random(1))).isInstanceOf(UnprovedException.class);
+        assertThatThrownBy(() -> new ArchivedLines(store).spotCheck(first, new Random(1)))
+                .isInstanceOf(UnprovedException.class);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package coop.tidewater.cli.sheet;
 
-import java.util.Iterator;
-
 import static java.time.ZoneOffset.UTC;
 
 import coop.tidewater.cli.user.Words;
@@ -17,6 +15,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Iterator;
 
 /** A statement as a file, the newest line first. The page writes the same (web/src/export.ts). */
 public enum StatementFormat {

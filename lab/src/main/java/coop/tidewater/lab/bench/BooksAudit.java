@@ -1,24 +1,24 @@
 package coop.tidewater.lab.bench;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
-import coop.tidewater.lab.check.BooksCheck;
-import java.util.Collections;
-import java.util.concurrent.CompletionException;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Fate;
-import coop.tidewater.lab.check.Findings;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
-import java.util.List;
 import coop.tidewater.client.Patience;
-import coop.tidewater.lab.check.Promise;
-import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.client.Statement;
+import coop.tidewater.lab.check.BooksCheck;
+import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.check.Promise;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Fetches old receipts and whole statements as members would, with the shipped library, for a {@link BooksCheck}. */
 final class BooksAudit {
@@ -56,7 +56,8 @@ final class BooksAudit {
             audit.each(
                     check.accountsToFetch(),
                     account -> "the statement of account " + account,
-                    (client, account) -> check.fetched(account, statementOf(client, account).entries()));
+                    (client, account) ->
+                            check.fetched(account, statementOf(client, account).entries()));
         } finally {
             clients.forEach(LedgerClient::close);
         }
@@ -64,7 +65,10 @@ final class BooksAudit {
 
     private static Statement statementOf(LedgerClient client, int account) {
         return Statement.of(
-                client, account, Statement.Period.ALL, client.readNewest(new Query.OfAccount(account)).join());
+                client,
+                account,
+                Statement.Period.ALL,
+                client.readNewest(new Query.OfAccount(account)).join());
     }
 
     private <T> void each(List<T> wanted, Function<T, String> name, BiConsumer<LedgerClient, T> fetch) {

@@ -1,14 +1,13 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.lab.check.BooksCheck;
 import coop.tidewater.client.Endpoint;
-
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.abuse.Abusers;
 import coop.tidewater.lab.abuse.Harm;
 import coop.tidewater.lab.abuse.Victim;
 import coop.tidewater.lab.check.Balances;
+import coop.tidewater.lab.check.BooksCheck;
 import coop.tidewater.lab.check.ChainCheck;
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
@@ -242,7 +241,8 @@ final class ClientMachine implements AutoCloseable {
         List<Integer> current = audit.awaitNodesAt(finalPosition);
         Optional<Genesis> genesis = verifier.genesis();
         if (current.isEmpty() || genesis.isEmpty()) {
-            for (Promise unchecked : List.of(Promise.P1, Promise.P2, Promise.P3, Promise.P8, Promise.CREDITS_CONSERVED)) {
+            for (Promise unchecked :
+                    List.of(Promise.P1, Promise.P2, Promise.P3, Promise.P8, Promise.CREDITS_CONSERVED)) {
                 findings.add(
                         unchecked,
                         "no node serves position %d, so there is no final order to check against"
@@ -258,7 +258,11 @@ final class ClientMachine implements AutoCloseable {
         progress.accept("reading the order");
         var chain = new ChainCheck(
                 stage.network(), genesis.get().header(), List.of(check), Optional.of(balances), findings);
-        var books = new BooksCheck(plan.cast().accounts(), plan.cast()::startingCredits, plan.workload().seed(), findings);
+        var books = new BooksCheck(
+                plan.cast().accounts(),
+                plan.cast()::startingCredits,
+                plan.workload().seed(),
+                findings);
         FinalOrder order = new FinalOrder(stage, connections, current, chain, books, findings);
         order.followTo(readPosition, history.highestHeight());
         chain.finish(outages);

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.check.BooksCheck;
-
 import coop.tidewater.lab.check.ChainCheck;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
@@ -33,12 +32,18 @@ final class FinalOrder {
     private final Map<Long, String> landmarks = new TreeMap<>();
     private int turn;
 
-    FinalOrder(Stage stage, Connections connections, List<Integer> nodes, ChainCheck check, BooksCheck books, Findings findings) {
+    FinalOrder(
+            Stage stage,
+            Connections connections,
+            List<Integer> nodes,
+            ChainCheck check,
+            BooksCheck books,
+            Findings findings) {
         this.stage = stage;
         this.connections = connections;
         this.nodes = nodes;
         this.check = check;
- this.books = books;
+        this.books = books;
         this.findings = findings;
         turn = stage.share().index();
     }
@@ -86,8 +91,8 @@ final class FinalOrder {
     private void follow(Block block) {
         BlockHeader header = block.header();
         BlockBody body = BlockBody.of(block);
- check.follow(header, body);
- books.follow(header, body);
+        check.follow(header, body);
+        books.follow(header, body);
         if (header.height() % LANDMARK_SPACING == 0) {
             landmarks.put(header.height(), header.hash(stage.network()).toString());
         }

@@ -1,22 +1,22 @@
 package coop.tidewater.lab.check;
 
-import coop.tidewater.protocol.action.Action;
-import java.util.ArrayList;
-import coop.tidewater.protocol.block.BlockBody;
-import coop.tidewater.protocol.block.BlockHeader;
-import java.util.Collections;
 import coop.tidewater.client.Fate;
-import java.util.stream.IntStream;
-import java.util.function.IntToLongFunction;
-import java.util.List;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.proof.Receipt;
-import java.util.SplittableRandom;
-import coop.tidewater.client.Statement;
-import coop.tidewater.protocol.statement.StatementLine;
-import java.util.stream.Stream;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * P8. It notes, from the final order, a sample of the actions and a digest of every account's lines, and then holds what the nodes give
@@ -73,7 +73,9 @@ public final class BooksCheck {
             amount = transfer.amount();
             paid(transfer.recipient(), amount, position, timeMillis);
         }
-        add(action.signer(), digest(position, timeMillis, action.number(), entry.outcome().verdict(), -amount));
+        add(
+                action.signer(),
+                digest(position, timeMillis, action.number(), entry.outcome().verdict(), -amount));
         count(signed, action.signer());
 
         long place = actions < RECEIPTS ? actions : random.nextLong(actions + 1);
@@ -138,7 +140,9 @@ public final class BooksCheck {
     public void fetched(Drawn wanted, Fate fate) {
         if (!(fate instanceof Fate.Applied(Receipt receipt)
                 && Placement.of(receipt.position(), receipt.outcome()).equals(wanted.placement))) {
-            findings.add(Promise.P8, "%s is ordered as %s, but is now said to be %s".formatted(wanted.action, wanted.placement, fate));
+            findings.add(
+                    Promise.P8,
+                    "%s is ordered as %s, but is now said to be %s".formatted(wanted.action, wanted.placement, fate));
         }
     }
 

@@ -2,7 +2,23 @@ package coop.tidewater.lab.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.Fate;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.statement.StatementLine.Flow;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Account 0 pays account 1 twice, and each test plants one false answer about that. */
 class BooksCheckTest {
@@ -24,7 +40,8 @@ class BooksCheckTest {
 
     private static Statement.Entry received(long position, long amount, long balance) {
         return new Statement.Entry(
-                new StatementLine(position, TIME, StatementLine.NOT_SIGNED, Verdict.DONE, Flow.RECEIVED, 0, amount, ""), balance);
+                new StatementLine(position, TIME, StatementLine.NOT_SIGNED, Verdict.DONE, Flow.RECEIVED, 0, amount, ""),
+                balance);
     }
 
     @Test

@@ -2,13 +2,19 @@ package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -45,12 +51,14 @@ public final class ArchivedLines implements LineSource {
         }
         int index = random.nextInt(leaves.size());
         long position = block.header().firstPosition() + index;
-        SortedGroups volume = volumeAt(position).orElseThrow(() -> new ArchivedException("its lines end before position " + position));
+        SortedGroups volume = volumeAt(position)
+                .orElseThrow(() -> new ArchivedException("its lines end before position " + position));
         StatementLine.forEachParty(leaves.get(index), account -> {
             var lines = new ArrayList<StatementLine>();
             volume.reaching(account, position).ifPresent(group -> group.page().walk(lines::add));
             UnprovedException.check(
-                    lines.contains(StatementLine.of(account, leaves.get(index), position, block.header().timeMillis())),
+                    lines.contains(StatementLine.of(
+                            account, leaves.get(index), position, block.header().timeMillis())),
                     "its line for position " + position + " is missing or false");
         });
     }

@@ -1,6 +1,8 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;

@@ -1,11 +1,11 @@
 package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
-import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,9 +75,11 @@ final class ChainTable {
 
     void save(VolumeObjects objects) {
         for (int part = 0; part < parts.size(); part++) {
-            objects.put(partName(objects.volume(), part), parts.get(part));
+            objects.put(partName(objects.volume(), part), parts.get(part).clone());
         }
-        objects.put(objects.volume().name("chains"), new Encoder().varint(parts.size()).toBytes());
+        objects.put(
+                objects.volume().name("chains"),
+                new Encoder().varint(parts.size()).toBytes());
     }
 
     /** Extends the chains by the block's lines, and gives those. */
@@ -89,12 +91,13 @@ final class ChainTable {
 
     /** Extends the chains by lines that were written before. Each must follow the account's last, unless a gap lies between. */
     void follow(SortedGroups volume, long gapEnd) {
-        volume.groups().forEachRemaining(group -> change(group.account(), row -> {
-            MalformedException.require(
-                    row.chain.equals(group.page().before()) || (gapEnd > 0 && group.after() <= gapEnd),
-                    "an account's lines do not follow one another");
-            return row.counting(group).with(group.page().walk(_ -> {}));
-        }));
+        volume.groups()
+                .forEachRemaining(group -> change(group.account(), row -> {
+                    MalformedException.require(
+                            row.chain.equals(group.page().before()) || (gapEnd > 0 && group.after() <= gapEnd),
+                            "an account's lines do not follow one another");
+                    return row.counting(group).with(group.page().walk(_ -> {}));
+                }));
     }
 
     long size() {

@@ -30,7 +30,9 @@ public final class GroupMerge {
         for (Cursor cursor; (cursor = cursors.poll()) != null; advance(cursor.rest, cursors)) {
             if (open == null) {
                 open = cursor.group;
-            } else if (open.account() == cursor.group.account() && cursor.group.after() > gapEnd && open.page().lines().length < LineGroup.FULL_BYTES) {
+            } else if (open.account() == cursor.group.account()
+                    && cursor.group.after() > gapEnd
+                    && open.page().lines().length < LineGroup.FULL_BYTES) {
                 open = open.followedBy(cursor.group);
             } else {
                 out.accept(open);

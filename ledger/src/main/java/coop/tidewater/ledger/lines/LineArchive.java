@@ -2,18 +2,21 @@ package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +143,9 @@ public final class LineArchive {
             return Optional.empty();
         }
         ChainTable chains = finals == 0 ? new ChainTable() : ChainTable.load(store, volumes.get(finals - 1));
-        volumes.stream().skip(finals).forEach(volume -> chains.follow(ArchivedLines.all(store, volume), volume.gapEnd()));
+        volumes.stream()
+                .skip(finals)
+                .forEach(volume -> chains.follow(ArchivedLines.all(store, volume), volume.gapEnd()));
         return Optional.of(chains);
     }
 
@@ -156,7 +161,8 @@ public final class LineArchive {
             }
             ofBlocks.add(chains.write(lines));
         }
-        var objects = new VolumeObjects(store, new LineCatalogue.Volume(0, last.height(), last.position(), last.timeMillis(), gapEnd));
+        var objects = new VolumeObjects(
+                store, new LineCatalogue.Volume(0, last.height(), last.position(), last.timeMillis(), gapEnd));
         writeParts(ofBlocks, objects, group -> chains.change(group.account(), row -> row.counting(group)));
         objects.finish();
         return objects.volume();
@@ -183,7 +189,12 @@ public final class LineArchive {
                 throw new UnprovedException("some of its lines were damaged, and are being written again");
             }
             var objects = new VolumeObjects(store, newest.getLast().oneLevelUp());
-            writeParts(newest.stream().map(volume -> ArchivedLines.all(store, volume)).toList(), objects, _ -> {});
+            writeParts(
+                    newest.stream()
+                            .map(volume -> ArchivedLines.all(store, volume))
+                            .toList(),
+                    objects,
+                    _ -> {});
             retired.addAll(newest);
             newest.clear();
             volumes.add(objects.volume());
@@ -200,7 +211,8 @@ public final class LineArchive {
     private void prove(int finalVolumes, VolumeObjects objects, ChainTable chains) {
         var proofs = new Encoder();
         askAll(
-                LongStream.range(0, chains.size()).filter(account -> chains.get(account).unproved() >= shape.linesPerProof),
+                LongStream.range(0, chains.size())
+                        .filter(account -> chains.get(account).unproved() >= shape.linesPerProof),
                 account -> network.account(account, objects.volume().position()),
                 (account, answer) -> {
                     int start = proofs.size();

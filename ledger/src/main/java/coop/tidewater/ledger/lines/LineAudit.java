@@ -1,5 +1,10 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.UnprovedException;
+import java.util.List;
+
 /**
  * Holds an archive's lines against its blocks. Both lead to a chain for each account, and if those are equal then so is every line.
  * The directories and the proofs are not checked: a false one can hide a line from a node, but not get a false one past it.

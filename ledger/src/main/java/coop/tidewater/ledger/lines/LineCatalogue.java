@@ -17,7 +17,10 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
     /** A volume of this level is never merged again, and has the accounts' {@link ChainTable} and their proofs beside it. */
     static final int FINAL_LEVEL = 2;
 
-    private static final int MAX_BYTES = 16 << 20;
+    /** A century's worth. */
+    private static final int MAX_VOLUMES = 1 << 18;
+
+    private static final int MAX_BYTES = 32 * MAX_VOLUMES;
 
     /**
      * It ends with the block of that height, position and time.
@@ -46,8 +49,7 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
         }
 
         private static Volume decode(Decoder in) {
-            return new Volume(
-                    in.varint(FINAL_LEVEL), in.varint(), in.varint(), in.varint(), in.varint());
+            return new Volume(in.varint(FINAL_LEVEL), in.varint(), in.varint(), in.varint(), in.varint());
         }
 
         private void encode(Encoder out) {
@@ -60,7 +62,7 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
                 .map(bytes -> Decoder.whole(
                         bytes,
                         in -> new LineCatalogue(
-                                in.list(MAX_BYTES, Volume::decode), in.list(MAX_BYTES, Volume::decode))))
+                                in.list(MAX_VOLUMES, Volume::decode), in.list(MAX_VOLUMES, Volume::decode))))
                 .orElse(EMPTY);
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.lines;
 
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +12,10 @@ import java.util.OptionalLong;
 /** As many groups as one read of a disk brings. */
 public record LineSheet(byte[] bytes) implements SortedGroups {
     static final int FULL_BYTES = 8 << 10;
+
+    public LineSheet {
+        MalformedException.require(bytes.length <= 4 * FULL_BYTES, "a sheet of lines is too long");
+    }
 
     @Override
     public Optional<LineGroup> reaching(long account, long position) {

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
  * @param parts reads the part that has that place among the entries
  */
 public record SheetDirectory(List<Entry> entries, IntFunction<SortedGroups> parts) implements SortedGroups {
+    /** Enough for a volume of two terabytes, and little enough to be read from an archive that lies. */
+    private static final int MAX_ENTRIES = 1 << 18;
+
     /**
      * How a part begins.
      *
@@ -47,7 +50,7 @@ public record SheetDirectory(List<Entry> entries, IntFunction<SortedGroups> part
     }
 
     public static List<Entry> decode(byte[] bytes) {
-        return Decoder.whole(bytes, in -> in.list(Integer.MAX_VALUE, Entry::decode));
+        return Decoder.whole(bytes, in -> in.list(MAX_ENTRIES, Entry::decode));
     }
 
     public static byte[] encode(List<Entry> entries) {

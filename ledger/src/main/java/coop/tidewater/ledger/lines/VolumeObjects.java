@@ -1,5 +1,16 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
 /** Writes a volume's objects, and last a list of their hashes, by which the archive finds out later that one is lost or damaged. */
 final class VolumeObjects {
     private record Listed(String name, Hash hash) {}
@@ -37,8 +48,7 @@ final class VolumeObjects {
         List<Listed> objects = listed();
         return !objects.isEmpty()
                 && objects.stream()
-                        .allMatch(object ->
-                                store.get(object.name).map(Hash::of).equals(Optional.of(object.hash)));
+                        .allMatch(object -> store.get(object.name).map(Hash::of).equals(Optional.of(object.hash)));
     }
 
     void delete() {

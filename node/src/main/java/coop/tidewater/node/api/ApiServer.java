@@ -137,7 +137,8 @@ public final class ApiServer implements AutoCloseable {
         this.handshakeTurns = new FairScheduler(loop, handshakers, HANDSHAKE_SLOTS);
         var archiveTurns = new FairScheduler(loop, archiveReaders, ARCHIVE_THREADS);
         var archives = new ListedArchives(ledger);
-        this.gallery = new ExplorerApi(ledger, host, downloadTurns, metrics);
+        this.gallery =
+                new ExplorerApi(ledger, host, downloadTurns, new FeedLane(ledger, archives, archiveTurns), metrics);
         this.services = new Caller.Services(
                 host,
                 metrics,

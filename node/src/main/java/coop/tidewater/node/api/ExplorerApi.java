@@ -5,9 +5,7 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.protocol.api.NodeStatus;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,28 +13,33 @@ import java.util.function.Supplier;
 /**
  * What onlookers ask for: the feed and the graph. Nothing is prepared for them, and no action or block
  * passes through here, so they cost nothing while there are none. While there are, they take turns on one
- * thread, which rests as long as it works.
+ * thread, which rests as long as it works. Only a feed of archived blocks takes them elsewhere.
  */
 final class ExplorerApi {
-    /** Followers who keep up all ask for the same few blocks. */
-    private static final int OPEN_BLOCKS = 4;
-
     private final Ledger ledger;
     private final Host host;
     private final FairScheduler scheduler;
     private final GraphPicture picture;
     private final List<Feed> restingFeeds = new ArrayList<>();
-    private final Deque<OpenBlock> openBlocks = new ArrayDeque<>();
+    private final FeedLane kept;
+    private final FeedLane archived;
 
-    ExplorerApi(Ledger ledger, Host host, FairScheduler scheduler, ApiMetrics metrics) {
+    ExplorerApi(Ledger ledger, Host host, FairScheduler scheduler, FeedLane archived, ApiMetrics metrics) {
         this.ledger = ledger;
         this.host = host;
         this.scheduler = scheduler;
+        this.kept = new FeedLane(ledger, ArchiveSource.NONE, scheduler);
+        this.archived = archived;
         this.picture = new GraphPicture(host, metrics);
     }
 
-    FairScheduler scheduler() {
-        return scheduler;
+    /** For blocks that this node keeps. */
+    FeedLane kept() {
+        return kept;
+    }
+
+    FeedLane archived() {
+        return archived;
     }
 
     void findSpaces(Caller caller, Target target, Consumer<FullHttpResponse> reply) {
@@ -73,22 +76,6 @@ final class ExplorerApi {
         List<Feed> feeds = List.copyOf(restingFeeds);
         restingFeeds.clear();
         feeds.forEach(this::follow);
-    }
-
-    /** On the scheduler's thread. */
-    OpenBlock blockAt(long position) {
-        for (OpenBlock block : openBlocks) {
-            if (block.header().firstPosition() <= position
-                    && position <= block.header().position()) {
-                return block;
-            }
-        }
-        OpenBlock block = OpenBlock.at(position, ledger, ArchiveSource.NONE);
-        openBlocks.addFirst(block);
-        if (openBlocks.size() > OPEN_BLOCKS) {
-            openBlocks.removeLast();
-        }
-        return block;
     }
 
     private long newestPosition() {

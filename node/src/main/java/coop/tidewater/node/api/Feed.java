@@ -2,6 +2,7 @@ package coop.tidewater.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -46,7 +47,7 @@ final class Feed {
             return true;
         }
         if (newestPosition > position) {
-            caller.run(gallery.scheduler(), this::takeTurn, Runnable::run);
+            askForTurn(gallery.kept());
             return true;
         }
         if (!hasBegun || Source.nowMillis() - sentMillis > HEARTBEAT_MILLIS) {
@@ -60,14 +61,19 @@ final class Feed {
         caller.close();
     }
 
+    private void askForTurn(FeedLane lane) {
+        caller.run(lane.scheduler(), () -> takeTurn(lane), Runnable::run);
+    }
+
     /** Returns what the I/O thread is to do. */
-    private Runnable takeTurn() {
+    private Runnable takeTurn(FeedLane lane) {
         try {
-            byte[] events = nextEvents(gallery.blockAt(position + 1)).getBytes(UTF_8);
+            byte[] events = nextEvents(lane.blockAt(position + 1)).getBytes(UTF_8);
             // It goes on as soon as these are out, and not at the next review.
             return () -> send(events).addListener(_ -> gallery.follow(this));
         } catch (RuntimeException e) {
-            return () -> fail(Reads.failed(e));
+            boolean isForArchives = e instanceof ArchivedException && !lane.readsArchives();
+            return isForArchives ? () -> askForTurn(gallery.archived()) : () -> fail(Reads.failed(e));
         }
     }
 

@@ -71,7 +71,8 @@ final class Lookups {
         } catch (UnprovedException notItsChain) {
             return new Problem(Code.MALFORMED, "the account never had that chain of lines");
         }
-        String what = "the lines of account " + AccountName.of(request.account()) + " up to position " + end.position();
+        String what = "the lines of account " + AccountName.of(request.account()) + " up to position " + end.position()
+                + ", which another node may still have,";
         return new Response.Lines(archives.fromAny(what, archive -> {
             try {
                 return pageFrom(new ArchivedLines(archive), request, end)

@@ -20,7 +20,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A certified block's positions. Nothing is hashed or sorted until it is needed. One thread at a time may use it. */
+/** A certified block's positions. Nothing is hashed or sorted until it is needed. Any thread may use it. */
 final class OpenBlock {
     /** No account or space will ever have so high a number, and a subject must leave room for an index beside it. */
     private static final long MAX_SUBJECT = 1 << 29;
@@ -38,10 +38,9 @@ final class OpenBlock {
 
     /** @throws ArchivedException if neither this node nor an archive gives the block */
     static OpenBlock at(long position, Ledger ledger, ArchiveSource archives) {
-        return new OpenBlock(ledger.blockAt(position)
-                .orElseGet(() -> archives.fromAny("the block with position " + position, _ -> {
-                    throw new ArchivedException("it has no blocks");
-                })));
+        return new OpenBlock(ledger.blockAt(position, archives)
+                .orElseThrow(() -> new ArchivedException("a snapshot took this node past position " + position
+                        + ", which the archives have not attested to yet; ask another node")));
     }
 
     /** What a feed can follow. */
@@ -69,7 +68,7 @@ final class OpenBlock {
         return all.dropWhile(earlier -> earlier <= position);
     }
 
-    private LongStream positionsAbout(long subject) {
+    private synchronized LongStream positionsAbout(long subject) {
         if (bySubject == null) {
             bySubject = sortedBySubject();
         }
@@ -101,12 +100,13 @@ final class OpenBlock {
             case Operation.Join join -> OptionalLong.of(join.space());
             case Operation.Leave leave -> OptionalLong.of(leave.space());
             case Operation.SetRole set -> OptionalLong.of(set.space());
+            case Operation.Expel expel -> OptionalLong.of(expel.space());
             case Operation.Publish post -> OptionalLong.of(post.space());
             default -> OptionalLong.empty();
         };
     }
 
-    Response.Entry entry(long position) {
+    synchronized Response.Entry entry(long position) {
         if (tree == null) {
             tree = MerkleTree.of(leaves.stream().map(BlockBody.Leaf::hash).toList());
         }

@@ -7,7 +7,7 @@
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions       ActionValidator, PendingActions
  * Reads         Reads, HeldReads, OldBlocks, EpochEdits, Pages, PageBundle
- * Onlookers     ExplorerApi, Lookups, Feed, GraphPicture, OpenBlock
+ * Onlookers     ExplorerApi, Lookups, Feed, FeedLane, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, FewHeaders, Chunks, Json, JsonRecords, JsonRequests
  * </pre>
  */

@@ -8,6 +8,7 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.lines.LineAudit;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
@@ -31,21 +32,24 @@ import java.util.function.Supplier;
 
 /**
  * Checks an archive from the genesis, trusting only the network's id and asking no node: every block as an {@link Audit} does, every page of
- * posts against a certified state, and that no erased text is left.
+ * posts against a certified state, every statement's line against the blocks, and that no erased text is left.
  */
 public final class ArchiveAudit {
-    /** @param pages of posts */
-    public record Report(Audit.Report blocks, long pages) {}
+    /** @param linesHeight the last block whose lines it has */
+    public record Report(Audit.Report blocks, long pages, long linesHeight) {}
 
     private final CheckedArchive archive;
     private final Genesis genesis;
     private final Reach claimed;
+    private final LineAudit lines;
 
     /** The posts that the blocks so far have erased. */
     private final Map<Long, Erasures> erased = new HashMap<>();
 
     public ArchiveAudit(ArchiveReader reader, Hash network) {
         this.archive = new CheckedArchive(reader, new Verifier(network));
+        // The lines come first: they never pass the progress, even while the archive runs.
+        this.lines = checking("the statements' lines", () -> new LineAudit(reader));
         this.claimed = checking("its progress", archive::progress);
         this.genesis = checking("its genesis or a change of roster", archive::learnRosters);
     }
@@ -70,6 +74,10 @@ public final class ArchiveAudit {
                     checking("the blocks from " + Segment.firstHeightOf(segment), () -> archive.segment(segment))) {
                 audit.check(block.header().height(), block);
                 noteErasures(block);
+                checking("the statements' lines", () -> {
+                    lines.check(block);
+                    return block;
+                });
             }
         }
         var roots = new ArrayList<Hash>();
@@ -80,7 +88,7 @@ public final class ArchiveAudit {
                 roots.clear();
             }
         }
-        return new Report(audit.report(), claimed.pages());
+        return new Report(audit.report(), claimed.pages(), Math.min(lines.height(), claimed.height()));
     }
 
     private void noteErasures(Block block) {

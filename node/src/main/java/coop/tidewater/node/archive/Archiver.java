@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 
 /**
  * A running archive. It is a client of the nodes, and trusts none. One thread follows the blocks and the posts, and attests to what it has
- * stored and read back. Another goes over all that is stored, again and again, and fetches anew what is missing or damaged. It may be
+ * stored and read back. A second writes the statements' lines from those blocks, since merging them takes minutes. A third goes over all that is stored, again and again, and fetches anew what is missing or damaged. It may be
  * killed at any moment.
  */
 public final class Archiver implements AutoCloseable {
@@ -49,7 +49,7 @@ public final class Archiver implements AutoCloseable {
     private static final int FETCHES_PER_STEP = 16;
     private static final int PAGES_AT_ONCE = 8;
 
-    /** The second thread rests so many times as long as it works. */
+    /** The third thread rests so many times as long as it works. */
     private static final int SCRUB_REST_FACTOR = 20;
 
     /** The account that it is listed with, and who else is to hear of its attestations. */
@@ -57,6 +57,7 @@ public final class Archiver implements AutoCloseable {
 
     private final LedgerClient client;
     private final Curator curator;
+    private final Bookkeeper bookkeeper;
     private final Optional<Attester> attester;
     private final List<Thread> threads = new ArrayList<>();
 
@@ -64,6 +65,8 @@ public final class Archiver implements AutoCloseable {
     private final List<Block> unsealed = new ArrayList<>();
 
     private volatile Reach held;
+    /** As of the last progress that was saved, which the lines never pass; 0 until the rosters are known. */
+    private volatile long savedHeight;
 
     /** It ends just before an object that is lost, and could not be fetched anew. */
     private volatile Optional<Reach> beforeGap = Optional.empty();
@@ -81,11 +84,15 @@ public final class Archiver implements AutoCloseable {
         this.curator = new Curator(store, seed, client);
         this.attester = attester;
         this.held = curator.progress();
+        this.bookkeeper = new Bookkeeper(store, client);
         this.attestedNanos = System.nanoTime();
     }
 
     public Archiver start() {
         repeat("archive-follower", () -> step() ? Duration.ZERO : POLL_PERIOD);
+        repeat(
+                "archive-bookkeeper",
+                () -> bookkeeper.step(savedHeight, archives.waived().height()) ? Duration.ZERO : POLL_PERIOD);
         repeat("archive-scrubber", () -> {
             scrub(SCRUB_REST_FACTOR);
             return attester.map(Attester::period).orElse(ATTESTATION_PERIOD);
@@ -93,8 +100,10 @@ public final class Archiver implements AutoCloseable {
         return this;
     }
 
+    /** A block counts once its lines are written too, since the nodes then drop both. */
     public Reach held() {
-        return beforeGap.orElse(held);
+        Reach stored = beforeGap.orElse(held);
+        return new Reach(Math.min(stored.height(), bookkeeper.height()), stored.pages());
     }
 
     /** @param step gives the pause before the next */
@@ -143,6 +152,7 @@ public final class Archiver implements AutoCloseable {
                 rostersKept = curator.keepRosters(rostersKept);
                 curator.saveProgress(held);
             }
+            savedHeight = held.height();
         }
         attester.ifPresent(this::attest);
         return nextHeight() <= height || held.pages() < pages;
@@ -263,6 +273,7 @@ public final class Archiver implements AutoCloseable {
                 }
             });
         }
+        bookkeeper.check(step -> mend(new Reach(0, end.pages()), restFactor, step));
         for (long group : inTurn(Math.ceilDiv(end.pages(), PAGES_AT_ONCE))) {
             long first = group * PAGES_AT_ONCE;
             long last = Math.min(end.pages(), first + PAGES_AT_ONCE);

@@ -7,6 +7,7 @@
  *             attests      fetches anew
  * </pre>
  *
+ * The archiver's {@link Bookkeeper} writes the statements' lines (docs/STATEMENTS.md).
  * {@link CheckedArchive} reads an archive, trusting only the network's id, for the {@link Curator} and the {@link ArchiveAudit}.
  */
 package coop.tidewater.node.archive;
