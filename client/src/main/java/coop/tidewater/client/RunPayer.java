@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import java.util.concurrent.TimeUnit;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
@@ -33,8 +35,12 @@ import java.util.concurrent.ThreadLocalRandom;
  * }
  */
 public final class RunPayer {
+    /** A run begins as if its receipts took this long. */
+    public static final long SLOW_RECEIPT_MILLIS = 1_000;
+
     private static final long YIELD_MILLIS = 1_000;
-    private static final int ROUND_TRIPS = 10;
+    private static final int LEAST_ROUND_TRIPS = 10;
+    private static final int MOST_ROUND_TRIPS = 15;
     private static final int MAX_WINDOW = 512;
 
     public interface Listener {
@@ -50,7 +56,7 @@ public final class RunPayer {
         }
     }
 
-    private record Reply(int batch, Action action, CompletableFuture<Receipt> receipt) {}
+    private record Reply(int batch, Action action, CompletableFuture<Receipt> receipt, long waitMillis) {}
 
     private final LedgerClient client;
     private final long payer;
@@ -66,11 +72,15 @@ public final class RunPayer {
     }
 
     /**
-     * How many batches to keep in flight. Each receipt lets the next one go, so a slow network is given less. A window in
-     * proportion to the run makes runs that begin together end together, and keeps their sum steady; journal 312 has one that adapts.
+     * How many batches to keep in flight. A window in proportion to the run makes runs that begin together end together, and
+     * keeps their sum steady. It is a tenth while receipts are quick, and shrinks to a fifteenth as they slow: every other
+     * member waits as long. A window without those bounds swings (journal 312).
+     *
+     * @param waitMillis what the last receipt took
      */
-    public static int window(RunId run) {
-        return Math.min(MAX_WINDOW, Math.ceilDiv(run.batches(), ROUND_TRIPS));
+    public static int window(RunId run, long waitMillis) {
+        double trips = Math.clamp((double) waitMillis * MOST_ROUND_TRIPS / SLOW_RECEIPT_MILLIS, LEAST_ROUND_TRIPS, MOST_ROUND_TRIPS);
+        return Math.min(MAX_WINDOW, (int) Math.ceil(run.batches() / trips));
     }
 
     /**
@@ -128,12 +138,14 @@ public final class RunPayer {
         long number = listener.reserveNumbers(client.member(payer, key).join().nextNumber(), count) + count;
         PrimitiveIterator.OfInt unsent = record.unpaid().stream().iterator();
         int paidRows = record.paidRows();
+        long waitMillis = SLOW_RECEIPT_MILLIS;
         Reply setback = null;
         for (int inFlight = 0; inFlight > 0 || (unsent.hasNext() && setback == null); inFlight--) {
-            for (; unsent.hasNext() && setback == null && inFlight < window(run.id()); inFlight++) {
+            for (; unsent.hasNext() && setback == null && inFlight < window(run.id(), waitMillis); inFlight++) {
                 submit(unsent.nextInt(), --number);
             }
             Reply reply = replies.take();
+            waitMillis = reply.waitMillis();
             if (!reply.receipt().isCompletedExceptionally()
                     && reply.receipt().join().outcome().succeeded()) {
                 listener.paid(reply.batch(), reply.action(), reply.receipt().join());
@@ -154,8 +166,9 @@ public final class RunPayer {
     private void submit(int batch, long number) {
         Action action =
                 new Member(client.verifier().network(), payer, key, number, client.clock()).sign(run.batch(batch));
+        long sentNanos = System.nanoTime();
         CompletableFuture<Receipt> receipt = client.submit(action);
-        var _ = receipt.whenComplete((_, _) -> replies.add(new Reply(batch, action, receipt)));
+        var _ = receipt.whenComplete((_, _) -> replies.add(new Reply(batch, action, receipt, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos))));
     }
 
     /** Two who race for every batch would pay it once all the same, but use up the account's allowance for failed actions. */

@@ -28,6 +28,7 @@ final class BulkPayments implements PayRun {
     private int sent;
     private int inFlight;
     private int paid;
+    private long waitMillis = RunPayer.SLOW_RECEIPT_MILLIS;
     private boolean hasFailed;
     private double lastReceiptSeconds;
 
@@ -76,7 +77,7 @@ final class BulkPayments implements PayRun {
     }
 
     private void topUp(PaymentRun run) {
-        while (!hasFailed && sent < run.id().batches() && inFlight < RunPayer.window(run.id())) {
+        while (!hasFailed && sent < run.id().batches() && inFlight < RunPayer.window(run.id(), waitMillis)) {
             inFlight++;
             send(run, sent++);
         }
@@ -98,6 +99,7 @@ final class BulkPayments implements PayRun {
             @Override
             public void answered(Reply.Answered answer, int node, double seconds) {
                 inFlight--;
+                waitMillis = LibraryFailover.millis(seconds - sentSeconds);
                 if (((Reply.Receipted) answer).outcome().succeeded()) {
                     paid += run.id().rowsIn(part);
                     lastReceiptSeconds = Math.max(lastReceiptSeconds, seconds);
