@@ -129,11 +129,12 @@ public final class ApiServer implements AutoCloseable {
         this.pages = new Pages(ledger, host, registry);
         var metrics = new ApiMetrics(registry, desk::size);
 
-        // Twice as many slots as threads, so that a thread finds its next job without waiting for the I/O thread.
+        // A slot for each request, and enough of them that a thread finds its next job without waiting for the I/O thread.
         EventLoop loop = io.next();
-        var actionTurns = new FairScheduler(loop, signaturePool, Math.max(2, cores));
+        int actionTurnsAtOnce = 2 + cores;
+        var actionTurns = new FairScheduler(loop, signaturePool, actionTurnsAtOnce * ACTIONS_PER_TURN);
         var downloadTurns = new FairScheduler(loop, explorer, 1).rationedTo(DOWNLOADS_SHARE);
-        this.readTurns = new FairScheduler(loop, readers, 2 * READER_THREADS);
+        this.readTurns = new FairScheduler(loop, readers, 2 * READER_THREADS * READS_PER_TURN);
         this.handshakeTurns = new FairScheduler(loop, handshakers, HANDSHAKE_SLOTS);
         var archiveTurns = new FairScheduler(loop, archiveReaders, ARCHIVE_THREADS);
         var archives = new ListedArchives(ledger);
@@ -148,10 +149,10 @@ public final class ApiServer implements AutoCloseable {
                 // What is in memory is read on the I/O thread: to wake another would cost more than the read.
                 reads::serve,
                 new Lane.Destination(
-                        actionTurns, ACTIONS_PER_TURN, new ActionValidator(ledger, host, reads, desk)::serve),
-                new Lane.Destination(readTurns, READS_PER_TURN, servedBy(reads)),
-                new Lane.Destination(downloadTurns, 1, servedBy(reads)),
-                new Lane.Destination(archiveTurns, 1, servedBy(reads.with(archives))));
+                        actionTurns, ACTIONS_PER_TURN, actionTurnsAtOnce, new ActionValidator(ledger, host, reads, desk)::serve),
+                new Lane.Destination(readTurns, READS_PER_TURN, 1, servedBy(reads)),
+                new Lane.Destination(downloadTurns, 1, 1, servedBy(reads)),
+                new Lane.Destination(archiveTurns, 1, 1, servedBy(reads.with(archives))));
         this.listener = listen(address);
         long intervalMillis = REVIEW_INTERVAL.toMillis();
         deskThread.scheduleWithFixedDelay(

@@ -27,12 +27,14 @@ final class FairScheduler {
     final class Job {
         private final Source source;
         private final List<FairShare> path;
+        private final int slots;
         private final LongSupplier work;
         private final Runnable then;
 
-        private Job(Source source, List<FairShare> path, LongSupplier work, Runnable then) {
+        private Job(Source source, List<FairShare> path, int slots, LongSupplier work, Runnable then) {
             this.source = source;
             this.path = path;
+            this.slots = slots;
             this.work = work;
             this.then = then;
         }
@@ -56,7 +58,7 @@ final class FairScheduler {
         this(loop, null, 1);
     }
 
-    /** @param slots how many jobs may be in the pool at once */
+    /** @param slots no job begins while those in the pool take this many */
     FairScheduler(EventLoop loop, @Nullable Executor pool, int slots) {
         this.loop = loop;
         this.pool = pool;
@@ -74,11 +76,12 @@ final class FairScheduler {
      * @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first.
      */
     void schedule(Source source, LongSupplier work, Runnable then) {
-        schedule(source, source.path(), work, then);
+        schedule(source, source.path(), 1, work, then);
     }
 
-    void schedule(Source source, List<FairShare> path, LongSupplier work, Runnable then) {
-        var job = new Job(source, path, work, then);
+    /** @param slots how many it takes. A short job must take few, since a slot is refilled only when the I/O thread next wakes. */
+    void schedule(Source source, List<FairShare> path, int slots, LongSupplier work, Runnable then) {
+        var job = new Job(source, path, slots, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
         dispatchSoon();
@@ -129,7 +132,7 @@ final class FairScheduler {
             end(job, timed(job));
             return;
         }
-        freeSlots--;
+        freeSlots -= job.slots;
         pool.execute(() -> {
             long nanos = 0;
             try {
@@ -137,7 +140,7 @@ final class FairScheduler {
             } finally {
                 long spentNanos = nanos;
                 post(loop, () -> {
-                    freeSlots++;
+                    freeSlots += job.slots;
                     dispatchSoon();
                     end(job, spentNanos);
                 });

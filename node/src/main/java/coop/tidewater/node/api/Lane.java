@@ -10,15 +10,18 @@ import java.util.function.ToLongFunction;
 
 /** One connection's requests for one pool of threads, which serves them a short turn at a time. Only the I/O thread uses it. */
 final class Lane {
-    /** @param work returns the nanoseconds that its client is fined */
-    record Destination(FairScheduler scheduler, int requestsPerTurn, ToLongFunction<List<Ticket>> work) {}
+    /**
+     * @param turnsAtOnce how many full turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
+     * @param work returns the nanoseconds that its client is fined
+     */
+    record Destination(FairScheduler scheduler, int requestsPerTurn, int turnsAtOnce, ToLongFunction<List<Ticket>> work) {}
 
     private final Source source;
     private final Supplier<List<FairShare>> path;
     private final Destination destination;
     private final Runnable afterTurn;
     private final Queue<Ticket> queue = new ArrayDeque<>(1);
-    private boolean hasTurn;
+    private int turns;
 
     Lane(Source source, Supplier<List<FairShare>> path, Destination destination, Runnable afterTurn) {
         this.source = source;
@@ -36,20 +39,22 @@ final class Lane {
     }
 
     void askForTurn() {
-        if (hasTurn || queue.isEmpty()) {
-            return;
+        while (!queue.isEmpty() && turns < (isBusyHub() ? destination.turnsAtOnce() : 1)) {
+            var turn = new ArrayList<Ticket>();
+            while (!queue.isEmpty() && turn.size() < destination.requestsPerTurn()) {
+                turn.add(queue.remove());
+            }
+            turns++;
+            destination.scheduler().schedule(source, path.get(), turn.size(), () -> destination.work().applyAsLong(turn), () -> {
+                turns--;
+                afterTurn.run();
+            });
         }
-        var turn = new ArrayList<Ticket>();
-        while (!queue.isEmpty() && turn.size() < destination.requestsPerTurn()) {
-            turn.add(queue.remove());
-        }
-        hasTurn = true;
-        destination
-                .scheduler()
-                .schedule(source, path.get(), () -> destination.work().applyAsLong(turn), () -> {
-                    hasTurn = false;
-                    afterTurn.run();
-                });
+    }
+
+    /** Turns are charged when they end, so a stranger with several would have had them all before it owed anything. */
+    private boolean isBusyHub() {
+        return queue.size() >= destination.requestsPerTurn() && source.rank() == Source.Rank.HUB;
     }
 
     void clear() {
