@@ -66,7 +66,7 @@ record RealEffects(
     }
 
     @Override
-    public void check(Event event, Roster roster, int rank) {
+    public void check(Event event, Roster roster, long rank) {
         signatures.check(event, roster, rank, () -> loop.post(replica -> replica.foundGood(event.ref())));
     }
 

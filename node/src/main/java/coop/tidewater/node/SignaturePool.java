@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,35 +31,91 @@ import java.util.function.Predicate;
  * depends on the bytes alone, and whatever has not been checked by the time it is applied is checked then.
  */
 final class SignaturePool {
-    /** One event's verdicts. Once the event is trusted, what is left of its signatures is only sampled. */
+    /**
+     * One event's verdicts. Once the event is trusted, what is left of its signatures is only sampled. A second thread that
+     * runs it takes over where the first has got to: the pool's threads are humble, and the applier must not wait for one.
+     */
     private final class Check implements Runnable {
-        final long epoch;
-        final int rank;
-        final FutureTask<CheckedEvent> task;
+        final Event event;
+        final Roster roster;
+        final long rank;
+        final Runnable ifGood;
         volatile boolean isTrusted;
+        volatile @Nullable Thread owner;
+        volatile @Nullable CheckedEvent verdicts;
 
-        Check(Event event, Roster roster, int rank, Runnable ifGood) {
+        /** So many of its first actions have been checked, and are good. */
+        volatile int goodActions;
+
+        Check(Event event, Roster roster, long rank, Runnable ifGood) {
+            this.event = event;
+            this.roster = roster;
             this.rank = rank;
-            epoch = event.epoch();
-            task = new FutureTask<>(() -> {
-                Predicate<Action> onTrust = spotChecker.of(event, roster);
-                CheckedEvent checked = CheckedEvent.of(
-                        event, network, roster, action -> isTrusted ? onTrust.test(action) : action.verifies(network));
-                // A node vouches only for what it has checked itself, or liars' words would count twice.
-                if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
-                    ifGood.run();
-                }
-                return checked;
-            });
+            this.ifGood = ifGood;
+        }
+
+        boolean isOver() {
+            return verdicts != null || !equals(checks.get(event.ref()));
         }
 
         @Override
         public void run() {
-            task.run();
+            if (owner == null && !isOver()) {
+                attempt();
+            }
+        }
+
+        CheckedEvent complete() {
+            CheckedEvent known = verdicts;
+            while (known == null) {
+                attempt();
+                known = verdicts;
+            }
+            return known;
+        }
+
+        private void attempt() {
+            owner = Thread.currentThread();
+            var attempt = new Attempt(spotChecker.of(event, roster));
+            CheckedEvent checked = CheckedEvent.of(event, network, roster, attempt);
+            if (!attempt.isGivenUp) {
+                verdicts = checked;
+                // A node vouches only for what it has checked itself, or liars' words would count twice.
+                if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
+                    ifGood.run();
+                }
+            }
+        }
+
+        private final class Attempt implements Predicate<Action> {
+            private final Predicate<Action> onTrust;
+            private int index;
+            private boolean isGivenUp;
+
+            Attempt(Predicate<Action> onTrust) {
+                this.onTrust = onTrust;
+            }
+
+            @Override
+            public boolean test(Action action) {
+                isGivenUp |= !Thread.currentThread().equals(owner);
+                int place = index++;
+                if (isGivenUp || place < goodActions) {
+                    return true;
+                }
+                if (isTrusted) {
+                    return onTrust.test(action);
+                }
+                boolean isGood = action.verifies(network);
+                if (isGood && place == goodActions) {
+                    goodActions = place + 1;
+                }
+                return isGood;
+            }
         }
     }
 
-    private static final Comparator<Check> BY_RANK = Comparator.comparingInt(check -> check.rank);
+    private static final Comparator<Check> BY_RANK = Comparator.comparingLong(check -> check.rank);
 
     private final Hash network;
     private final SpotChecker spotChecker;
@@ -79,7 +136,7 @@ final class SignaturePool {
         this.threads = threads;
     }
 
-    void check(Event event, Roster roster, int rank, Runnable ifGood) {
+    void check(Event event, Roster roster, long rank, Runnable ifGood) {
         Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, rank, ifGood));
         offer(ranked, check);
     }
@@ -88,7 +145,7 @@ final class SignaturePool {
     void trust(Event event, Roster roster) {
         Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, 0, () -> {}));
         check.isTrusted = true;
-        if (!check.task.isDone()) {
+        if (check.owner == null) {
             offer(urgent, check);
         }
     }
@@ -115,45 +172,37 @@ final class SignaturePool {
         }
     }
 
-    /** Waits for the events' verdicts, and lends a hand with those that no thread has begun. */
+    /**
+     * Waits for the events' verdicts. While one is still in the queue it lends a hand, but with whatever is first there:
+     * if every node that is short of time turned to the same oldest events, each of those would be checked by all.
+     */
     List<CheckedEvent> finish(List<Event> events, Roster roster) {
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
                 check(event, roster, 0, () -> {});
             }
         }
-        events.stream()
-                .map(event -> checks.get(event.ref()))
-                .filter(Objects::nonNull)
-                .sorted(BY_RANK)
-                .forEach(Check::run);
+        for (Event event : events) {
+            Check own = checks.get(event.ref());
+            for (Check next; own != null && own.owner == null && !own.isTrusted && (next = ranked.poll()) != null; ) {
+                next.run();
+            }
+        }
+        events.stream().map(event -> checks.get(event.ref())).filter(Objects::nonNull).forEach(Check::run);
         return events.stream().map(event -> take(event, roster)).toList();
     }
 
     private CheckedEvent take(Event event, Roster roster) {
         Check check = checks.remove(event.ref());
-        if (check == null) {
-            return CheckedEvent.of(event, network, roster);
-        }
-        try {
-            check.task.run();
-            return check.task.get();
-        } catch (InterruptedException | ExecutionException e) {
-            throw new IllegalStateException("the signatures in " + event + " could not be checked", e);
-        }
+        return check == null ? CheckedEvent.of(event, network, roster) : check.complete();
     }
 
     /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
     void forgetBelow(long epoch, long round) {
-        checks.forEach((ref, check) -> {
-            if (check.epoch < epoch || (check.epoch == epoch && ref.round() < round)) {
-                checks.remove(ref);
-                check.task.cancel(false);
-            }
-        });
+        checks.values().removeIf(check -> check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round));
         // Threads that stay busy never reach the last ranks, where a finished task would keep its actions.
-        ranked.removeIf(check -> check.task.isDone());
-        urgent.removeIf(work -> work instanceof Check check && check.task.isDone());
+        ranked.removeIf(Check::isOver);
+        urgent.removeIf(work -> work instanceof Check check && check.isOver());
     }
 
     /** Finds the items that are well-signed actions. */

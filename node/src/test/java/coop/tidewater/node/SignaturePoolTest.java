@@ -20,6 +20,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -60,6 +62,33 @@ class SignaturePoolTest {
 
         assertThat(checked.actions()).isEmpty();
         assertThat(checked.evidence()).hasSize(1);
+    }
+
+    @Test
+    void theApplierTakesOverFromAStarvedThreadWhichThenVouchesForNothing() throws InterruptedException {
+        var begun = new Semaphore(0);
+        var goOn = new Semaphore(0);
+        Thread applier = Thread.currentThread();
+        RandomGenerator starving = () -> {
+            if (!applier.equals(Thread.currentThread())) {
+                begun.release();
+                goOn.acquireUninterruptibly();
+            }
+            return 1;
+        };
+        var starved = new SignaturePool(NETWORK, new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, halts::add), turns::add, 1);
+        Event forged = check(0, Hash.ZERO);
+        turns.clear();
+        starved.check(forged, ROSTER, 0, () -> vouchedFor.add(forged));
+        Thread humble = Thread.ofPlatform().start(turns.remove());
+        begun.acquire();
+
+        CheckedEvent checked = starved.finish(List.of(forged), ROSTER).getFirst();
+        goOn.release();
+        humble.join();
+
+        assertThat(checked.actions()).isEmpty();
+        assertThat(vouchedFor).isEmpty();
     }
 
     @Test

@@ -38,7 +38,7 @@ public interface Effects {
      *
      * @param rank if checks have to wait, the lowest should go first
      */
-    void check(Event event, Roster roster, int rank);
+    void check(Event event, Roster roster, long rank);
 
     /** An honest node has found all the event's items good. Any ordered event that is not trusted must be checked. */
     void trust(Event event, Roster roster);

@@ -37,8 +37,8 @@ final class LedgerThread {
 
     /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */
     void apply(OrderedRound round, Consumer<Paying> then) {
+        signatures.finish(round.events(), writer, nextRank++);
         long rank = nextRank++;
-        signatures.unbegunOf(round.events()).forEach(check -> writer.run(rank, check));
         long items = round.events().stream()
                 .mapToLong(event -> event.payload().count())
                 .sum();

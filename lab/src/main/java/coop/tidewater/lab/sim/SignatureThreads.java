@@ -9,6 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the time that a real node's signature pool takes: in the background, by rank, until enough peers have vouched. */
 final class SignatureThreads {
@@ -17,9 +21,11 @@ final class SignatureThreads {
     /** One event's signatures, for whichever thread comes to them first. */
     final class Check implements ThreadPool.Job {
         private final Event event;
+        private final long rank;
         private final Runnable checked;
 
-        private Check(Event event, Runnable checked) {
+        private Check(Event event, long rank, Runnable checked) {
+            this.rank = rank;
             this.event = event;
             this.checked = checked;
         }
@@ -39,13 +45,16 @@ final class SignatureThreads {
 
     private final ThreadPool pool;
     private final Map<EventRef, Check> unbegun = new HashMap<>();
+    private final Queue<Check> ranked = new PriorityQueue<>(Comparator.comparingLong(check -> check.rank));
 
     SignatureThreads(Processor processor) {
         pool = new ThreadPool(processor, Processor.CORES - 1, true);
     }
 
-    void check(Event event, int rank, Runnable checked) {
-        var check = new Check(event, checked);
+    void check(Event event, long rank, Runnable checked) {
+        var check = new Check(event, rank, checked);
+        first();
+        ranked.add(check);
         unbegun.put(event.ref(), check);
         pool.run(rank, check);
     }
@@ -61,15 +70,34 @@ final class SignatureThreads {
         pool.run(URGENT, actions * Costs.ACTION_SIGNATURE, screened);
     }
 
-    /** Those of the events' checks that no thread has begun. */
-    List<Check> unbegunOf(List<Event> events) {
-        if (unbegun.isEmpty()) {
-            return List.of();
+    /** While a check of these events has not begun, the helper does whichever is first in the queue. */
+    void finish(List<Event> events, ThreadPool helper, long rank) {
+        helper.run(rank, new ThreadPool.Job() {
+            private int done;
+            private @Nullable Check helped;
+
+            @Override
+            public double begin() {
+                while (done < events.size() && !unbegun.containsKey(events.get(done).ref())) {
+                    done++;
+                }
+                helped = done < events.size() ? first() : null;
+                return helped == null ? ThreadPool.CANCELLED : helped.begin();
+            }
+
+            @Override
+            public void end() {
+                Objects.requireNonNull(helped).end();
+                helper.run(rank, this);
+            }
+        });
+    }
+
+    private @Nullable Check first() {
+        while (!ranked.isEmpty() && !ranked.peek().equals(unbegun.get(ranked.peek().event.ref()))) {
+            ranked.remove();
         }
-        return events.stream()
-                .map(event -> unbegun.get(event.ref()))
-                .filter(Objects::nonNull)
-                .toList();
+        return ranked.peek();
     }
 
     void forgetBelow(BlockHeader block) {

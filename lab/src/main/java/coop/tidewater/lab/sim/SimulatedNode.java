@@ -266,7 +266,7 @@ final class SimulatedNode implements Effects, Port.Listener {
     }
 
     @Override
-    public void check(Event event, Roster creators, int rank) {
+    public void check(Event event, Roster creators, long rank) {
         signatures.check(event, rank, () -> {
             if (world.eventChecks().isGood(event, creators)) {
                 post(replica -> replica.foundGood(event.ref()));

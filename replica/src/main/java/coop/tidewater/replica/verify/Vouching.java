@@ -4,6 +4,7 @@ import static coop.tidewater.replica.Tuning.DUTY_MILLIS;
 import static coop.tidewater.replica.Tuning.PACE_SLACK;
 import static coop.tidewater.replica.Tuning.SHORTFALL_WEIGHT;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -131,13 +132,14 @@ public final class Vouching {
     }
 
     /**
-     * The nearest creators on the ring go first. Busy nodes then each cover as much of it as they can, and since their
-     * stretches differ, every event gets its vouchers as long as they cover a third on average.
+     * Near creators on the ring go first, so busy nodes each cover as much of it as they can: a third on average is enough.
+     * Age counts too, or an overload would leave every waiting round a few vouchers short, and then end them all at once.
      */
     private void check(Case open) {
         open.isChecked = true;
         counters.add(Mark.ITEMS_CHECKED, open.event.payload().count());
-        effects.check(open.event, roster, stepsOnRing(open.event.creator(), self));
+        long steps = stepsOnRing(open.event.creator(), self);
+        effects.check(open.event, roster, clock.nowMillis() + steps * STALL_MILLIS / roster.size());
     }
 
     private int stepsOnRing(int from, int to) {
