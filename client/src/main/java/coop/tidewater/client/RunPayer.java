@@ -1,7 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.concurrent.TimeUnit;
-
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
@@ -23,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Pays whatever is unpaid of a run. It keeps nothing: the ledger knows which batches are paid, and pays none twice. So any
@@ -79,7 +78,8 @@ public final class RunPayer {
      * @param waitMillis what the last receipt took
      */
     public static int window(RunId run, long waitMillis) {
-        double trips = Math.clamp((double) waitMillis * MOST_ROUND_TRIPS / SLOW_RECEIPT_MILLIS, LEAST_ROUND_TRIPS, MOST_ROUND_TRIPS);
+        double trips = Math.clamp(
+                (double) waitMillis * MOST_ROUND_TRIPS / SLOW_RECEIPT_MILLIS, LEAST_ROUND_TRIPS, MOST_ROUND_TRIPS);
         return Math.min(MAX_WINDOW, (int) Math.ceil(run.batches() / trips));
     }
 
@@ -168,7 +168,8 @@ public final class RunPayer {
                 new Member(client.verifier().network(), payer, key, number, client.clock()).sign(run.batch(batch));
         long sentNanos = System.nanoTime();
         CompletableFuture<Receipt> receipt = client.submit(action);
-        var _ = receipt.whenComplete((_, _) -> replies.add(new Reply(batch, action, receipt, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos))));
+        var _ = receipt.whenComplete((_, _) -> replies.add(
+                new Reply(batch, action, receipt, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos))));
     }
 
     /** Two who race for every batch would pay it once all the same, but use up the account's allowance for failed actions. */

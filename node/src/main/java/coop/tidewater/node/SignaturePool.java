@@ -13,18 +13,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the signatures in an event while the graph is still ordering it. This is only ever a head start: a verdict
@@ -188,7 +186,10 @@ final class SignaturePool {
                 next.run();
             }
         }
-        events.stream().map(event -> checks.get(event.ref())).filter(Objects::nonNull).forEach(Check::run);
+        events.stream()
+                .map(event -> checks.get(event.ref()))
+                .filter(Objects::nonNull)
+                .forEach(Check::run);
         return events.stream().map(event -> take(event, roster)).toList();
     }
 
@@ -199,7 +200,9 @@ final class SignaturePool {
 
     /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
     void forgetBelow(long epoch, long round) {
-        checks.values().removeIf(check -> check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round));
+        checks.values()
+                .removeIf(check ->
+                        check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round));
         // Threads that stay busy never reach the last ranks, where a finished task would keep its actions.
         ranked.removeIf(Check::isOver);
         urgent.removeIf(work -> work instanceof Check check && check.isOver());

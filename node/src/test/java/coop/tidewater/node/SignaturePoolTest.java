@@ -76,7 +76,8 @@ class SignaturePoolTest {
             }
             return 1;
         };
-        var starved = new SignaturePool(NETWORK, new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, halts::add), turns::add, 1);
+        var starved = new SignaturePool(
+                NETWORK, new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, halts::add), turns::add, 1);
         Event forged = check(0, Hash.ZERO);
         turns.clear();
         starved.check(forged, ROSTER, 0, () -> vouchedFor.add(forged));

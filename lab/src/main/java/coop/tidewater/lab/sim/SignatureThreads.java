@@ -5,11 +5,11 @@ import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ final class SignatureThreads {
 
             @Override
             public double begin() {
-                while (done < events.size() && !unbegun.containsKey(events.get(done).ref())) {
+                while (done < events.size()
+                        && !unbegun.containsKey(events.get(done).ref())) {
                     done++;
                 }
                 helped = done < events.size() ? first() : null;
@@ -94,7 +95,8 @@ final class SignatureThreads {
     }
 
     private @Nullable Check first() {
-        while (!ranked.isEmpty() && !ranked.peek().equals(unbegun.get(ranked.peek().event.ref()))) {
+        while (!ranked.isEmpty()
+                && !ranked.peek().equals(unbegun.get(ranked.peek().event.ref()))) {
             ranked.remove();
         }
         return ranked.peek();

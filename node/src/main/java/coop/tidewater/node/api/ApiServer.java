@@ -129,7 +129,8 @@ public final class ApiServer implements AutoCloseable {
         this.pages = new Pages(ledger, host, registry);
         var metrics = new ApiMetrics(registry, desk::size);
 
-        // A slot for each request, and enough of them that a thread finds its next job without waiting for the I/O thread.
+        // A slot for each request, and enough of them that a thread finds its next job without waiting for the I/O
+        // thread.
         EventLoop loop = io.next();
         int actionTurnsAtOnce = 2 + cores;
         var actionTurns = new FairScheduler(loop, signaturePool, actionTurnsAtOnce * ACTIONS_PER_TURN);
@@ -149,7 +150,10 @@ public final class ApiServer implements AutoCloseable {
                 // What is in memory is read on the I/O thread: to wake another would cost more than the read.
                 reads::serve,
                 new Lane.Destination(
-                        actionTurns, ACTIONS_PER_TURN, actionTurnsAtOnce, new ActionValidator(ledger, host, reads, desk)::serve),
+                        actionTurns,
+                        ACTIONS_PER_TURN,
+                        actionTurnsAtOnce,
+                        new ActionValidator(ledger, host, reads, desk)::serve),
                 new Lane.Destination(readTurns, READS_PER_TURN, 1, servedBy(reads)),
                 new Lane.Destination(downloadTurns, 1, 1, servedBy(reads)),
                 new Lane.Destination(archiveTurns, 1, 1, servedBy(reads.with(archives))));

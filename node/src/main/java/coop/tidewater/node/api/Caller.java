@@ -232,7 +232,9 @@ final class Caller extends ChannelInboundHandlerAdapter {
             count(ticket, 1);
             switch (ticket.request()) {
                 case Request.Submit submit
-                when submit.isRepeat() && repeats.size() >= Source.Rank.MEMBER.window -> ticket.answer(SHED);
+                when submit.isRepeat()
+                        && (repeats.size() >= Source.Rank.MEMBER.window
+                                || services.host().admission().isSwamped()) -> ticket.answer(SHED);
                 case Request.Submit submit -> {
                     submittedMillis = Source.nowMillis();
                     (submit.isRepeat() ? repeats : actions).add(ticket);

@@ -14,7 +14,8 @@ final class Lane {
      * @param turnsAtOnce how many full turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
      * @param work returns the nanoseconds that its client is fined
      */
-    record Destination(FairScheduler scheduler, int requestsPerTurn, int turnsAtOnce, ToLongFunction<List<Ticket>> work) {}
+    record Destination(
+            FairScheduler scheduler, int requestsPerTurn, int turnsAtOnce, ToLongFunction<List<Ticket>> work) {}
 
     private final Source source;
     private final Supplier<List<FairShare>> path;
@@ -45,10 +46,17 @@ final class Lane {
                 turn.add(queue.remove());
             }
             turns++;
-            destination.scheduler().schedule(source, path.get(), turn.size(), () -> destination.work().applyAsLong(turn), () -> {
-                turns--;
-                afterTurn.run();
-            });
+            destination
+                    .scheduler()
+                    .schedule(
+                            source,
+                            path.get(),
+                            turn.size(),
+                            () -> destination.work().applyAsLong(turn),
+                            () -> {
+                                turns--;
+                                afterTurn.run();
+                            });
         }
     }
 

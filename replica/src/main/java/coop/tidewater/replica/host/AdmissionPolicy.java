@@ -8,10 +8,12 @@ import java.util.Map;
  * have another refused.
  *
  * @param node {@link Submission#TAKEN}, unless the node takes nobody's actions
+ * @param isSwamped the network is overloaded and first copies have waited long, so every repeat is refused
  * @param accounts if an account is here, it has a line of its own, and only a full co-op can overrule that
  */
-public record AdmissionPolicy(Submission node, Map<Integer, Pressure> coops, Map<Long, Pressure> accounts) {
-    public static final AdmissionPolicy OPEN = new AdmissionPolicy(Submission.TAKEN, Map.of(), Map.of());
+public record AdmissionPolicy(
+        Submission node, boolean isSwamped, Map<Integer, Pressure> coops, Map<Long, Pressure> accounts) {
+    public static final AdmissionPolicy OPEN = new AdmissionPolicy(Submission.TAKEN, false, Map.of(), Map.of());
 
     public enum Pressure {
         NONE,
@@ -27,6 +29,9 @@ public record AdmissionPolicy(Submission node, Map<Integer, Pressure> coops, Map
         if (node != Submission.TAKEN) {
             return node;
         }
+        if (isSwamped && action.isRepeat()) {
+            return Submission.OVERLOADED;
+        }
         Pressure coop = coops.getOrDefault(action.coop(), Pressure.NONE);
         Pressure own = accounts.get(action.account());
         boolean isOwn = own != null && coop != Pressure.FULL;
@@ -39,6 +44,6 @@ public record AdmissionPolicy(Submission node, Map<Integer, Pressure> coops, Map
 
     /** The same, unless the node as a whole has a reason to refuse. */
     public AdmissionPolicy unless(Submission state) {
-        return state == Submission.TAKEN ? this : new AdmissionPolicy(state, coops, accounts);
+        return state == Submission.TAKEN ? this : new AdmissionPolicy(state, isSwamped, coops, accounts);
     }
 }

@@ -2,6 +2,8 @@ package coop.tidewater.replica.mempool;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
@@ -9,6 +11,7 @@ import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +37,10 @@ final class Backlog {
 
     private final FairQueue<Outgoing> lines = new FairQueue<>();
     private final SequencedSet<Outgoing> byAge = new LinkedHashSet<>();
+
+    /** They have had their turn, and were lost on the way. */
+    private final ArrayDeque<Outgoing> putBack = new ArrayDeque<>();
+
     private final Map<Integer, Long> costByCoop = new HashMap<>();
     private final Map<Long, Long> costByAccount = new HashMap<>();
     private final Map<Long, Integer> coopsOfBulkSenders = new HashMap<>();
@@ -59,7 +66,7 @@ final class Backlog {
     }
 
     boolean isEmpty() {
-        return lines.isEmpty();
+        return lines.isEmpty() && putBack.isEmpty();
     }
 
     /** The action counts against its shares until it is {@linkplain #settled settled}. */
@@ -77,10 +84,26 @@ final class Backlog {
     /** One that still stands in its line is held until it leaves, since a member can have any number expire there. */
     void settled(Outgoing outgoing) {
         outgoing.isSettled = true;
-        window.settled(outgoing.isCharged ? outgoing.action.cost() : 0);
-        if (outgoing.isCharged || !byAge.contains(outgoing)) {
+        uncharge(outgoing);
+        if (!byAge.contains(outgoing)) {
             release(outgoing.action);
         }
+    }
+
+    /** It goes first, but through the window: at an epoch's end that is a second or two of the whole network's actions. */
+    void putBack(Outgoing outgoing) {
+        uncharge(outgoing);
+        outgoing.hasHadTurn = true;
+        putBack.add(outgoing);
+    }
+
+    void slowDown() {
+        window.limit();
+    }
+
+    private void uncharge(Outgoing outgoing) {
+        window.released(outgoing.isCharged ? -outgoing.action.cost() : 0);
+        outgoing.isCharged = false;
     }
 
     private void release(IncomingAction action) {
@@ -107,11 +130,14 @@ final class Backlog {
     }
 
     /** Whether an action waits, and the window lets it go. */
-    boolean hasDue() {
-        return !lines.isEmpty() && window.isOpen();
+    boolean hasDue(long nowMillis) {
+        return !isEmpty() && window.isOpen(nowMillis);
     }
 
     Outgoing remove() {
+        if (!putBack.isEmpty()) {
+            return putBack.remove();
+        }
         Outgoing next = leadOfAge < 0 ? lines.remove(pathOf(byAge.getFirst())) : lines.remove();
         byAge.remove(next);
         if (next.isSettled) {
@@ -123,14 +149,17 @@ final class Backlog {
     /** For an action that was removed and is to be carried. One that another node has brought already costs nothing. */
     void charge(Outgoing outgoing) {
         long cost = outgoing.action.cost();
-        boolean wasByAge = leadOfAge < 0;
-        leadOfAge += wasByAge ? cost : -cost;
-        lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
+        if (!outgoing.hasHadTurn) {
+            boolean wasByAge = leadOfAge < 0;
+            leadOfAge += wasByAge ? cost : -cost;
+            lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
+        }
         window.released(cost);
         outgoing.isCharged = true;
     }
 
-    void review(long nowMillis, long lagMillis) {
+    /** @param meanServed the cost that the mean node gets ordered in a second */
+    void review(long nowMillis, long lagMillis, double meanServed) {
         var heads = new ArrayList<Outgoing>();
         lines.forEachHead(heads::add);
         long oldestMillis = heads.stream()
@@ -138,17 +167,21 @@ final class Backlog {
                 .mapToLong(head -> head.queuedMillis - head.action.waitedMillis())
                 .min()
                 .orElse(nowMillis);
-        window.steer(nowMillis, lagMillis, nowMillis - oldestMillis);
-        admission = newAdmission(heads.stream()
-                .filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS)
-                .toList());
+        long spanMillis = SLOW_MILLIS + (byAge.isEmpty() ? 0 : nowMillis - byAge.getFirst().queuedMillis);
+        window.steer(nowMillis, lagMillis, nowMillis - oldestMillis, heldBytes, spanMillis, meanServed);
+        boolean isSwamped = window.isLimited() && nowMillis - oldestMillis > STUCK_MILLIS;
+        admission = newAdmission(
+                isSwamped,
+                heads.stream()
+                        .filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS)
+                        .toList());
     }
 
     /**
      * A share may hold only as much as its parent has left (Choudhury and Hahne's dynamic threshold). So the greedy get
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
-    private AdmissionPolicy newAdmission(List<Outgoing> lateHeads) {
+    private AdmissionPolicy newAdmission(boolean isSwamped, List<Outgoing> lateHeads) {
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();
         Set<Long> lateSenders = new HashSet<>();
@@ -170,6 +203,7 @@ final class Backlog {
             accounts.put(
                     account, isFull ? Pressure.FULL : lateSenders.contains(account) ? Pressure.LATE : Pressure.NONE);
         });
-        return new AdmissionPolicy(freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, coops, accounts);
+        return new AdmissionPolicy(
+                freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, isSwamped, coops, accounts);
     }
 }

@@ -179,8 +179,9 @@ public final class Mempool {
     public void sendAllAgain() {
         seen.forget();
         behindRound = 0;
-        again.addAll(passed);
-        again.addAll(inGraph);
+        backlog.slowDown();
+        passed.forEach(backlog::putBack);
+        inGraph.forEach(backlog::putBack);
         passed.clear();
         inGraph.clear();
         forwarder.recallAll();
@@ -193,7 +194,7 @@ public final class Mempool {
         if (now >= reviewMillis) {
             reviewMillis = now + SWEEP_MILLIS / 2;
             long lagMillis = view.lagMillis().getAsLong();
-            backlog.review(now, lagMillis);
+            backlog.review(now, lagMillis, uplink.meanActionsPerSecond() * IncomingAction.OVERHEAD_BYTES);
             forwarder.review(view);
             behindRound = view.isBehind() ? view.round() : behindRound;
             findLost(view.certifiedRound(), lagMillis);
@@ -229,7 +230,7 @@ public final class Mempool {
 
     /** The next action that needs carrying, if the window lets one go. */
     private @Nullable Outgoing next() {
-        while (!again.isEmpty() || backlog.hasDue()) {
+        while (!again.isEmpty() || backlog.hasDue(clock.nowMillis())) {
             Outgoing next = again.isEmpty() ? backlog.remove() : again.removeFirst();
             if (next.isSettled) {
                 continue;
@@ -284,7 +285,7 @@ public final class Mempool {
             }
             // A liar may have shown it in an event that nobody builds on.
             lost.insists = true;
-            again.addLast(lost);
+            backlog.putBack(lost);
         }
     }
 }

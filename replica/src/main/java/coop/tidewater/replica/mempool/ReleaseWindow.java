@@ -4,47 +4,63 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
+import coop.tidewater.replica.host.TokenBucket;
+
 /**
  * How much of this node's {@link Backlog} may be on its way at once. There is no limit until the ledgers fall behind the
- * order. From then on each receipt lets the next action go, and the window is steered toward a short, steady lag.
+ * order. From then on it is so many seconds of the node's own demand. All nodes steer those seconds by the same lag, so
+ * their queues move alike, and together they are one queue, however uneven their clients are.
  */
 final class ReleaseWindow {
-    private double window = Double.POSITIVE_INFINITY;
+    private static final double UNLIMITED = Double.POSITIVE_INFINITY;
+
+    private final TokenBucket pace = new TokenBucket();
+    private double seconds = UNLIMITED;
+    private double window;
     private long underWay;
     private long steeredMillis;
-    private boolean isIdle;
+    private long idleMillis;
 
-    boolean isOpen() {
-        return underWay < window;
+    boolean isLimited() {
+        return seconds < UNLIMITED;
     }
 
+    /** Room is given out over a second. Filled at once, it would become one great block, whose receipts would make the next. */
+    boolean isOpen(long nowMillis) {
+        double room = Math.max(0, window - underWay);
+        return !isLimited() || pace.refill(nowMillis, room, room / 4) > 0;
+    }
+
+    /** Negative for what has come back. */
     void released(long cost) {
         underWay += cost;
+        pace.spend(isLimited() ? Math.max(0, cost) : 0);
     }
 
-    /** While the ledgers have time to spare the window grows by half with each turn of it, as it must when they warm up. */
-    void settled(long cost) {
-        underWay -= cost;
-        window += isIdle ? cost / 2.0 : 0;
+    /** For a backlog that no ledger has felt yet: it leaves at about twice the rate at which it came. */
+    void limit() {
+        seconds = Math.min(seconds, 2);
+        idleMillis = 0;
     }
 
     /**
-     * The longer its modest senders have waited, the more lag a node puts up with, so that others give way to it. That
-     * serves the oldest first across all nodes, and keeps the lag short when only bulk senders wait.
+     * @param waitedMillis by modest senders. The longer, the more lag a node puts up with, so that others give way to it.
+     * @param held the cost of all that is not settled, which came within {@code spanMillis}
+     * @param meanServed in a second, at the mean node. A node with less demand is not held back for the others' sake.
      */
-    void steer(long nowMillis, long lagMillis, long waitedMillis) {
-        double seconds = Math.min(nowMillis - steeredMillis, LATE_MILLIS) / 1000.0;
-        double targetMillis = LATE_MILLIS / 2.0 * (1 + Math.sqrt((double) waitedMillis / STUCK_MILLIS));
-        double error = Math.clamp((targetMillis - lagMillis) / LATE_MILLIS, -1, 1);
+    void steer(long nowMillis, long lagMillis, long waitedMillis, long held, long spanMillis, double meanServed) {
+        long elapsedMillis = Math.min(nowMillis - steeredMillis, LATE_MILLIS);
+        double excess = lagMillis / (LATE_MILLIS * (0.5 + Math.sqrt((double) waitedMillis / STUCK_MILLIS))) - 1;
+        idleMillis = excess > -0.5 ? 0 : idleMillis + (lagMillis == 0 ? elapsedMillis : 0);
+        // Gently, since lag shows a second late. And no cut before the last has taken effect, or a stall would shut it.
+        double doublingsPerSecond = -Math.min(excess, underWay < window ? 1 : 0) / 6;
+        // Briskly once the ledgers have been idle for much of the backlog's age: it was a hiccup, or they have warmed
+        // up.
+        seconds *= isLimited()
+                ? Math.pow(2, (doublingsPerSecond + 4.0 * idleMillis / spanMillis) * elapsedMillis / 1000)
+                : 1;
+        seconds = !isLimited() && lagMillis > 2 * LATE_MILLIS ? 1 : seconds > 16 ? UNLIMITED : seconds;
+        window = Math.max(Math.min(seconds, 16) * 1000 * held / spanMillis, Math.max(meanServed, MODEST_BYTES));
         steeredMillis = nowMillis;
-        isIdle = lagMillis == 0;
-        if (window == Double.POSITIVE_INFINITY) {
-            window = lagMillis > LATE_MILLIS ? Math.max(MODEST_BYTES, (double) underWay) : window;
-        } else if (error > 0 && underWay < window / 2) {
-            window = Double.POSITIVE_INFINITY;
-        } else if (error > 0 || (underWay > window / 2 && underWay < window * 1.25)) {
-            // Not while the last cut has yet to take effect, or a stall would shut the window for long after it.
-            window = Math.max(MODEST_BYTES, window * Math.pow(2, error * seconds));
-        }
     }
 }

@@ -47,6 +47,10 @@ public final class Uplink {
         networkActions.add(clock.nowMillis(), payload.count());
     }
 
+    double meanActionsPerSecond() {
+        return networkActions.perSecond(clock.nowMillis()) / (creators + 1.0);
+    }
+
     void answeredClient() {
         sendQueue.sentToClients(CLIENT_BYTES_PER_ACTION);
     }
@@ -99,8 +103,7 @@ public final class Uplink {
 
     /** Only this node can answer its clients, while any can carry their actions. So with more than most it carries less. */
     private double ownPart(double share) {
-        double meanClientBytes =
-                networkActions.perSecond(clock.nowMillis()) * CLIENT_BYTES_PER_ACTION / (creators + 1.0);
+        double meanClientBytes = meanActionsPerSecond() * CLIENT_BYTES_PER_ACTION;
         double excess = sendQueue.clientShare() - meanClientBytes / (double) link.configuredBytesPerSecond();
         return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - excess);
     }

@@ -49,12 +49,38 @@ class BacklogTest {
     void aLateLineRefusesItsOwnRepeatsAndNothingElse() {
         IntStream.range(0, 100).forEach(_ -> offer(action(1, 0, PAYMENT_BYTES, false)));
         accountsOfNext(50);
-        backlog.review(1_000, 0);
+        backlog.review(1_000, 0, 0);
 
         assertThat(refusedOf(2_000, 1, false)).isZero();
         assertThat(refusedOf(2_000, 1, true)).isEqualTo(2_000);
         assertThat(refusedOf(2_000, 2, false)).isZero();
         assertThat(refusedOf(2_000, 2, true)).isZero();
+    }
+
+    @Test
+    void everyRepeatIsRefusedOnlyWhileTheLedgersLagAndFirstCopiesHaveWaitedLong() {
+        offer(action(1, 1, PAYMENT_BYTES, false));
+        backlog.review(3_000, 0, 0);
+        assertThat(refusedOf(1, 2, true)).isZero();
+
+        backlog.review(3_050, 1_000, 0);
+        assertThat(refusedOf(1, 2, true)).isOne();
+        assertThat(refusedOf(1, 2, false)).isZero();
+    }
+
+    @Test
+    void whatAnEpochLeftUnorderedGoesFirstButNotAllAtOnce() {
+        IntStream.range(0, 2_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
+        Stream.generate(this::next).limit(1_999).toList().forEach(backlog::putBack);
+        backlog.slowDown();
+        backlog.review(nowMillis, 0, 0);
+
+        var sent = new ArrayList<Long>();
+        while (backlog.hasDue(nowMillis)) {
+            sent.add(next().action.account());
+        }
+
+        assertThat(sent).startsWith(0L, 1L).hasSizeBetween(100, 1_100);
     }
 
     @Test
@@ -70,7 +96,7 @@ class BacklogTest {
         for (int post = 0; post < 200; post++) {
             backlog.settled(backlog.add(action(1, 0, POST_BYTES, false), nowMillis));
         }
-        backlog.review(nowMillis, 0);
+        backlog.review(nowMillis, 0, 0);
         assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.OVER_SHARE);
 
         while (!backlog.isEmpty()) {
@@ -104,7 +130,7 @@ class BacklogTest {
         Submission verdict = backlog.admission().judge(action);
         if (verdict == Submission.TAKEN) {
             backlog.add(action, nowMillis);
-            backlog.review(nowMillis, 0);
+            backlog.review(nowMillis, 0, 0);
         }
         return verdict;
     }

@@ -64,16 +64,22 @@ class ReleaseWindowTest {
     private LongSummaryStatistics run(int millis, int offeredPerMilli, int appliedPerMilli) {
         var lags = new LongSummaryStatistics();
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
-            for (waiting += offeredPerMilli; waiting > 0 && window.isOpen(); waiting--) {
+            for (waiting += offeredPerMilli; waiting > 0 && window.isOpen(nowMillis); waiting--) {
                 window.released(COST);
                 orderedMillis.add(nowMillis + ORDERING_MILLIS);
             }
             for (int count = 0; count < appliedPerMilli && lagMillis() > 0; count++, applied++) {
                 orderedMillis.remove();
-                window.settled(COST);
+                window.released(-COST);
             }
             lags.accept(lagMillis());
-            window.steer(nowMillis, lagMillis(), 0);
+            window.steer(
+                    nowMillis,
+                    lagMillis(),
+                    0,
+                    COST * (waiting + orderedMillis.size()),
+                    1_000 + waiting / offeredPerMilli,
+                    0);
         }
         return lags;
     }
