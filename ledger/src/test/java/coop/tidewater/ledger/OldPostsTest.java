@@ -168,7 +168,7 @@ class OldPostsTest {
                         AUTHOR,
                         new Operation.Erase(6, erasureOf(ledger, 5).proof())))
                 .isEqualTo(Verdict.AUTHORSHIP_UNPROVED);
-        assertThat(erase(ledger, 1, erasureOf(ledger, 5))).isEqualTo(Verdict.NOT_THE_AUTHOR);
+        assertThat(erase(ledger, 5, erasureOf(ledger, 5))).isEqualTo(Verdict.NOT_THE_AUTHOR);
         assertThat(erase(ledger, AUTHOR, erasureOf(ledger, 5))).isEqualTo(Verdict.DONE);
         assertThat(read(ledger, 5).isErased())
                 .as("though the archive still has it")
