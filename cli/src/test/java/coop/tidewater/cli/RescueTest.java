@@ -65,7 +65,7 @@ class RescueTest {
         assertThat(coops.fails(0, step("sign", 0).replace(restart, Hash.ZERO.toString())))
                 .contains("another restart");
         each("sign", SURVIVORS);
-        assertThat(coops.fails(0, step("finish", 0))).contains("only 4 of the 5 signatures");
+        assertThat(coops.fails(0, step("finish", 0))).contains("only 4 have signed, and 5 are needed");
         each("sign", 4);
         // It starts from the genesis, in the epoch that it has given up.
         coops.start(4);

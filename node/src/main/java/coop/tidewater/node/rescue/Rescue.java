@@ -155,7 +155,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     private String tally(RescuePlan plan, Roster roster) throws IOException {
-        return "%d of the %d signatures that are needed are there"
+        return "%d have signed, and %d are needed"
                 .formatted(signersOf(plan, roster), roster.supermajority());
     }
 
