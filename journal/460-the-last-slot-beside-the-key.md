@@ -13,7 +13,8 @@
 
 The last was chosen; the others were only reasoned about. On a shared and busy machine, 500 such writes took 0.47 ms at the median and 1.7 at p99, where 200 KB
 appended to a log took 0.95 and 2.7 (`open`, `write`, `fdatasync` in a loop). A node makes some ten events a second, and the syncs before a block's share pay nothing.
-The simulator does not charge for it.
+The simulator does not charge for it, but gives an upper bound: with *every* sync twice as long, 6 ms instead of 3, p50 / p99 went from 553 / 729 ms to 565 / 741
+(`./commons sim --scenario peak --nodes 31 --peak-seconds 10 --seeds 3 --sync-millis 6`).
 
 **A wrong step.** The file is made with the key and says "nothing yet", so at first that alone told a new node from a wiped one. An attack showed that people copy
 their keys just after making them, and that file with them. Now it counts only together with the data folder's marker `founded`. The file names its key, since

@@ -132,17 +132,23 @@ class CommandsTest {
     }
 
     @Test
-    void everyCoopArrivesAtTheSameGenesis() {
+    void everyCoopArrivesAtTheSameGenesis() throws IOException {
         IntStream.range(0, 4)
-                .forEach(id -> terminal.succeeds("" + id, "coop init --id " + id + " --address host" + id + ":1"));
-        String found = "coop found --name Tidewater --time 2026-01-01T00:00:00Z --out ";
+                .forEach(id -> terminal.succeeds(
+                        "" + id, "coop init --share @shared --id " + id + " --address host" + id + ":1"));
+        Path shared = terminal.folder().resolve("shared");
+        Files.writeString(shared.resolve("network.conf"), "name = Tidewater\ntime = 2026-01-01T00:00:00Z\n");
 
-        assertThat(succeeds(found + "@a @0/descriptor @1/descriptor @2/descriptor @3/descriptor"))
-                .isEqualTo(succeeds(found + "@b @3/descriptor @1/descriptor @0/descriptor @2/descriptor"));
-        assertThat(fails(found + "@c @0/descriptor @1/descriptor @2/descriptor @2/descriptor"))
-                .contains("same id, key or address");
-        assertThat(fails(found + "@c @0/descriptor @1/descriptor @2/descriptor @3/node/node.key"))
-                .contains("is not a descriptor");
-        assertThat(fails("coop configure @a --network " + Hash.ZERO)).contains("has the hash");
+        terminal.succeeds("0", "coop found @shared");
+        Files.move(shared.resolve("0.descriptor"), shared.resolve("last.descriptor"));
+        terminal.succeeds("1", "coop found @shared");
+        assertThat(shared.resolveSibling("0/founded/genesis"))
+                .hasSameBinaryContentAs(shared.resolveSibling("1/founded/genesis"));
+
+        Files.copy(shared.resolve("2.descriptor"), shared.resolve("again.descriptor"));
+        assertThat(terminal.fails("2", "coop found @shared")).contains("same id, key or address");
+        Files.copy(shared.resolveSibling("3/node/node.key"), shared.resolve("4.descriptor"));
+        assertThat(terminal.fails("2", "coop found @shared")).contains("is not a descriptor");
+        assertThat(fails("coop configure @0/founded --network " + Hash.ZERO)).contains("has the hash");
     }
 }

@@ -165,7 +165,11 @@ class DeploymentTest {
                         "can lose 1 more",
                         network.config().listen().port() + " answers");
 
-        Files.writeString(network.files.configFile(), "clock-offset-millis = -600000\n", StandardOpenOption.APPEND);
+        Path config = network.files.configFile();
+        Files.writeString(
+                config,
+                Files.readString(config).replaceAll("(?m)^clock-offset-millis.*", "")
+                        + "clock-offset-millis = -600000\n");
         assertThat(network.succeeds(doctor)).contains("behind the newest block; turn on NTP");
 
         network.close();

@@ -129,7 +129,7 @@ class RescueTest {
     private void loseDisks(int... ids) throws IOException {
         for (int id : ids) {
             Folders.delete(coops.node(id).data());
-            Files.delete(coops.node(id).path().resolve("node.key.signed"));
+            Files.delete(coops.node(id).lastSigned().file());
         }
     }
 

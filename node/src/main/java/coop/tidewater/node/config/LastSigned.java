@@ -55,7 +55,8 @@ public final class LastSigned {
     private Restart restart = Restart.NONE;
 
     private LastSigned(Path keyFile, PublicKey key) {
-        this.file = keyFile.resolveSibling(keyFile.getFileName() + ".signed");
+        // Named for the key, since a node may still be running on an earlier one when the next is made.
+        this.file = keyFile.resolveSibling(key.toString().substring(0, 8) + ".signed");
         this.key = key;
     }
 
@@ -79,6 +80,10 @@ public final class LastSigned {
             // It stays unknown.
         }
         return record;
+    }
+
+    public Path file() {
+        return file;
     }
 
     /** Whether the file says that the key has signed no event. */

@@ -54,12 +54,16 @@ public record NodeFolder(Path path) {
         return path.resolve("tmp");
     }
 
+    public LastSigned lastSigned() throws IOException {
+        return LastSigned.read(keyFile(), NodeKeys.read(keyFile()).nodeKey().publicKey());
+    }
+
     /** Lets the node sign without waiting for others to move on, as it must if the network is new or a third of it is. */
     public void declareNew(Hash network, int id) throws IOException {
-        if (!LastSigned.read(keyFile(), NodeKeys.read(keyFile()).nodeKey().publicKey())
-                .isNew()) {
-            throw new SetupException(keyFile() + " has signed before, or the file " + KEYS
-                    + ".signed that was made with it is missing. A new node needs new keys, even after a trial");
+        LastSigned lastSigned = lastSigned();
+        if (!lastSigned.isNew()) {
+            throw new SetupException(keyFile() + " has signed before, or " + lastSigned.file()
+                    + ", which was made with it, is missing. A new node needs new keys, even after a trial");
         }
         try (DataFolder data = DataFolder.open(data(), network, id)) {
             data.declareNew();

@@ -155,8 +155,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     private String tally(RescuePlan plan, Roster roster) throws IOException {
-        return "%d have signed, and %d are needed"
-                .formatted(signersOf(plan, roster), roster.supermajority());
+        return "%d have signed, and %d are needed".formatted(signersOf(plan, roster), roster.supermajority());
     }
 
     public void finish() throws IOException {

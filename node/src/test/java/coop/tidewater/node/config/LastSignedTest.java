@@ -24,8 +24,8 @@ class LastSignedTest {
     @BeforeEach
     void makeKeys(@TempDir Path folder) throws IOException {
         keyFile = folder.resolve("node.key");
-        file = folder.resolve("node.key.signed");
         keys.write(keyFile);
+        file = read().file();
     }
 
     private LastSigned read() throws IOException {
