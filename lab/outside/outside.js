@@ -5,6 +5,7 @@ import { join } from 'node:path';
 import { parseArgs } from 'node:util';
 import { catchesEveryPlant } from './check/plants.js';
 import { report } from './check/report.js';
+import { Archive } from './faults/archive.js';
 import { churnRoster } from './faults/faults.js';
 import { Federation } from './faults/federation.js';
 import { Host } from './faults/host.js';
@@ -36,8 +37,11 @@ const USAGE = `Checks the promises from outside: see docs/PROMISES.md. It exits 
           Checks a record again, together with the machines' notes of halts and deaths. --apart gives the true times, in seconds
           since 1970, between which you kept any supermajority from meeting. They replace those of the timetable.`;
 
-/** With the first bit of the seed, a node that is away for some seconds comes back by a snapshot. With the second, epochs are short. */
-const [SNAPSHOT_BIT, CHURN_BIT] = [1, 2];
+/**
+ * With the first bit of the seed, a node that is away for some seconds comes back by a snapshot. With the second, epochs are short.
+ * With the first and the third, nodes prune nearly all that the archive holds.
+ */
+const [SNAPSHOT_BIT, CHURN_BIT, PRUNING_BIT] = [1, 2, 4];
 
 const text = (fallback) => ({ type: 'string', ...(fallback && { default: fallback }) });
 
@@ -50,16 +54,17 @@ const { positionals, values: options } = parseArgs({
   },
 });
 
-const settingsFor = (seed) => (seed & SNAPSHOT_BIT ? ['snapshot-blocks = 16'] : []);
+const settingsFor = (seed) => [seed & SNAPSHOT_BIT && 'snapshot-blocks = 16', seed & PRUNING_BIT && 'history = 1 MB'].filter(Boolean);
 const readTimetable = () => JSON.parse(readFileSync(join(options.dir, 'timetable.json')));
 const isKept = (entries) => report(entries).length === 0 && (!options.plant || catchesEveryPlant(entries));
 
 /** Records while `trouble` goes on, and gives the record. */
-async function recordDuring(federation, log, path, seed, trouble) {
+async function recordDuring(federation, log, path, seed, trouble, archive) {
   const recorder = new Recorder(federation.access, log, seed);
   try {
-    await recorder.start(Number(options.rate));
+    await recorder.start(Number(options.rate), archive);
     let isOver = false;
+    archive?.killNowAndThen(new Random(seed, 'archive'), () => isOver);
     const churning = seed & CHURN_BIT && churnRoster({ federation, recorder, random: new Random(seed, 'churn') }, () => isOver);
     await trouble(recorder).finally(() => (isOver = true));
     await recorder.expect('the roster comes to rest', Promise.resolve(churning));
@@ -75,7 +80,7 @@ async function recordDuring(federation, log, path, seed, trouble) {
 const commands = {
   async run() {
     const federation = new Federation(options.dir ?? mkdtempSync(join(tmpdir(), 'outside-')));
-    const firstPort = Number(options.port ?? (await firstOfFreePorts(2 * options.nodes)));
+    const firstPort = Number(options.port ?? (await firstOfFreePorts(2 * options.nodes + 1)));
     const loopback = (offset) => `127.0.0.1:${firstPort + offset}`;
     const places = Array.from({ length: options.nodes }, (_, id) => ({ api: loopback(2 * id), peer: loopback(2 * id + 1) }));
     await federation.found(places);
@@ -87,14 +92,16 @@ const commands = {
     const machines = places.map((_, id) => new Machine(id, federation, [...switchboard.settingsOf(id), ...settingsFor(options.seed)], power, log));
     await Promise.all(machines.map((machine) => machine.plugIn()));
     machines.forEach((machine) => machine.start());
-    const entries = await recordDuring(federation, log, path, options.seed, async (recorder) => {
+    const archive = new Archive(federation, loopback(2 * places.length), log);
+    const trouble = async (recorder) => {
       const end = now() + 1_000 * options.seconds;
       for (const bout of bouts(options.seed, places.length, options.only?.split(','))) {
         if (now() > end) break;
         await fight(bout, { seed: options.seed, federation, machines, switchboard, recorder });
       }
-    });
-    await Promise.all(machines.map((machine) => machine.kill()));
+    };
+    const entries = await recordDuring(federation, log, path, options.seed, trouble, archive);
+    await Promise.all([...machines, archive].map((machine) => machine.kill()));
     const isGood = isKept(entries);
     if (isGood && !options.dir) rmSync(federation.folder, { recursive: true });
     if (!isGood) console.log(`The record and the nodes' logs are in ${federation.folder}`);

@@ -3,6 +3,8 @@ import { isDeepStrictEqual } from 'node:util';
 import { isSignedBy, paymentId } from '../protocol/actions.js';
 import { BATCH_ROWS, isUsed } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
+import { unauthorised } from './authority.js';
+import { Books } from './books.js';
 import { Model } from './model.js';
 
 const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
@@ -17,7 +19,7 @@ const LONGEST_ACTION_BYTES = 17_000;
 export const checks = {
   *'P1 a receipt is kept'(history) {
     const isBrokenOff = history.all('last').length === 0;
-    for (const receipt of history.all('receipt')) {
+    for (const receipt of [...history.all('receipt'), ...history.all('entry')]) {
       const { position, verdict, created } = history.placeOf.get(receipt.id) ?? {};
       if (isBrokenOff && receipt.position > history.position) continue;
       if (position !== receipt.position || verdict !== receipt.verdict || created !== receipt.created) yield { receipt, finalPosition: position };
@@ -96,6 +98,10 @@ export const checks = {
       if (keys && !keys.includes(action.key)) yield { position, flaw: "not the account's key" };
       if (action.expiry > 0 && block.time > action.expiry) yield { position, flaw: 'expired' };
     }
+  },
+
+  *'P3 nothing is spent without authority'(history) {
+    if (history.isWhole) yield* unauthorised(history.order);
   },
 
   *'P3 no means no'(history) {
@@ -200,6 +206,32 @@ export const checks = {
     for (const problem of history.all('last').length > 0 ? history.honest('problem') : []) {
       if (deserves[problem.code]?.(history.sent.get(problem.submitted).account) === false) yield problem;
     }
+  },
+
+  *'P8 a statement is complete'(history) {
+    if (!history.isWhole) return;
+    const books = new Books(history.order);
+    for (const { account, after, through, lines } of history.all('statement').filter(({ through }) => through <= history.position)) {
+      const expected = books.lines(account, after, through);
+      const wrong = [...expected, undefined].findIndex((line, index) => !isDeepStrictEqual(line, lines[index]));
+      if (wrong >= 0) yield { account, line: lines[wrong], expected: expected[wrong] };
+    }
+    for (const { array, number, position, value } of history.all('read')) {
+      const isJudged = array === 'accounts' && value && position <= history.position;
+      if (isJudged && !isDeepStrictEqual(value.lines, books.chainAt(number, position))) yield { account: number, position, chain: value.lines };
+    }
+  },
+
+  *'P8 any receipt comes again'(history) {
+    yield* history.all('forgotten');
+    for (const entry of history.honest('entry').filter(({ position }) => position <= history.position)) {
+      const known = { position: entry.position, ...history.placeOf.get(entry.id)?.action };
+      if (Object.entries(entry.asked).some(([field, asked]) => known[field] !== asked)) yield entry;
+    }
+  },
+
+  *'P8 an erased text leaves the archive'(history) {
+    yield* history.all('archiveSearched').filter(({ held }) => held.length > 0);
   },
 };
 

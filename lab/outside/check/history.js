@@ -13,6 +13,8 @@ export class History {
     this.chain = this.#chain();
     this.order = this.chain.flatMap(placedIn);
     this.placeOf = new Map(this.order.flatMap((each) => [each, ...each.payments]).map((each) => [each.id, each]));
+    // A ruling takes a block's last position.
+    for (const { rulingId: id, position } of this.chain) if (id) this.placeOf.set(id, { id, position, verdict: 0, created: 0 });
     this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
     this.isWhole = this.chain[0]?.height === 1;

@@ -251,6 +251,10 @@ export class Model {
     };
   }
 
+  attest() {
+    return { objections: {}, effect: () => {} };
+  }
+
   propose({ signer, change, created }) {
     return { objections: {}, effect: () => (this.#proposals[created] = { change, approvers: new Set([signer]) }) };
   }

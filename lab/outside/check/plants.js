@@ -1,5 +1,5 @@
 // The checker's own test: breaches that are planted, one at a time, in a true record. Each names the check that must find it.
-import { keyPair, operations, signAction } from '../protocol/actions.js';
+import { batchesOf, keyPair, motions, operations, signAction } from '../protocol/actions.js';
 import { checks } from './checks.js';
 import { History } from './history.js';
 
@@ -45,6 +45,20 @@ class Doctored {
     const { block, index } = placed;
     const actions = block.actions.with(index, [encoded.toString('base64'), verdict, 0]);
     this.change(this.any('block', ({ hash }) => hash === block.hash), { actions });
+  }
+
+  /** These are done in that payment's block. Each is an account and its operation, and all are signed with the payer's key. */
+  act(deeds) {
+    const { action, block } = this.payment;
+    const keys = { ...keyPair(), key: Buffer.from(action.key, 'hex') };
+    const signed = ([account, operation]) => signAction(this.any('network').id, { account, keys, number: 2 ** 40 }, operation).bare;
+    this.change(this.any('block', ({ hash }) => hash === block.hash), { actions: deeds(action.signer, keys).map((deed) => [signed(deed).toString('base64'), 0, 0]) });
+  }
+
+  /** A statement of several lines, with those altered. */
+  misstate(alter) {
+    const statement = this.any('statement', ({ lines, through }) => lines.length > 2 && through <= this.truth.position);
+    this.change(statement, { lines: alter(statement.lines) });
   }
 
   /** An account's record, read with that changed. */
@@ -99,11 +113,20 @@ class Doctored {
   }
 }
 
+/** Two accounts that do not exist, so no check knows their keys. */
+const OFFICERS = [1e6, 1e6 + 1];
+const ROWS = [[0, 1]];
+
+const rent = (payer, { key }) => [payer, operations.vote(payer, motions.grantMonthly(key, 'rent', 0, 1, 0))];
+const collection = (payer) => [payer, operations.collect(payer, 'rent', 0, 1)];
+const officers = (payer, keys) => [payer, operations.vote(payer, motions.appoint(OFFICERS.map((account) => ({ account, keys })), 2, 0))];
+
 const plants = {
   'P1 a receipt is kept': {
     'an action is lost': (record) => record.rewritePayment(record.strangersPayment),
     'an action is moved': (record) => record.change(record.any('receipt'), { position: 1 }),
     "a row's own receipt is moved": (record) => record.change(record.any('receipt', ({ id }) => !record.truth.placeOf.get(id).action), { position: 1 }),
+    'a receipt comes again with another outcome': (record) => record.change(record.any('entry'), { verdict: 255 }),
     'an outcome changes': (record) => record.rewritePayment({ verdict: INSUFFICIENT_FUNDS }),
   },
   'P2 one order': {
@@ -144,6 +167,19 @@ const plants = {
       const { block } = record.truth.order.find(({ action }) => action.expiry > 0);
       record.change(record.truth.headers.get(block.hash), { time: Infinity });
     },
+  },
+  'P3 nothing is spent without authority': {
+    'a stranger takes an account': (record) => record.rewritePayment(record.strangersPayment),
+    'a stranger votes on an account': (record) => record.act((payer) => [[OFFICERS[0], operations.vote(payer, motions.halt())]]),
+    'rent is taken that nobody granted': (record) => record.act((payer) => [collection(payer)]),
+    'rent is taken twice in a month': (record) => record.act((payer, keys) => [rent(payer, keys), collection(payer), collection(payer)]),
+    'rent is taken after it was cancelled': (record) =>
+      record.act((payer, keys) => [rent(payer, keys), [payer, operations.vote(payer, motions.cancel('rent'))], collection(payer)]),
+    "a treasury's key pays by itself": (record) => record.act((payer, keys) => [officers(payer, keys), [payer, operations.transfer(0, 1)]]),
+    'one officer approves a run': (record) =>
+      record.act((payer, keys) => [
+        officers(payer, keys), [OFFICERS[0], operations.vote(payer, motions.grantRun(keys.key, 'wages', ROWS, 1))], [payer, batchesOf('wages', ROWS)[0]],
+      ]),
   },
   'P3 no means no': {
     'a good action is called bad': (record) => record.refusePayment('bad-signature'),
@@ -192,6 +228,20 @@ const plants = {
   'P7 nobody else is shut out': {
     'a modest member is called over quota': (record) => record.refusePayment('over-quota'),
     'a free member is called frozen': (record) => record.refusePayment('frozen'),
+  },
+  'P8 a statement is complete': {
+    'a line is left out': (record) => record.misstate((lines) => lines.toSpliced(1, 1)),
+    'the last line is left out': (record) => record.misstate((lines) => lines.slice(0, -1)),
+    'a line is altered': (record) => record.misstate((lines) => lines.with(1, { ...lines[1], amount: 2 ** 40 })),
+    'two lines change places': (record) => record.misstate(([first, second, ...rest]) => [second, first, ...rest]),
+    "an account's chain is wrong": (record) => record.misread({ lines: { position: 1, head: 'another' } }),
+  },
+  'P8 any receipt comes again': {
+    'a node cannot find one': (record) => record.add(record.any('status'), { kind: 'forgotten' }),
+    "it gives another number's": (record) => record.change(record.any('entry', ({ position }) => position <= record.truth.position), { asked: { number: -1 } }),
+  },
+  'P8 an erased text leaves the archive': {
+    'it stays in a file': (record) => record.add({ kind: 'archiveSearched', held: [0] }),
   },
 };
 

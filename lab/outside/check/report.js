@@ -13,7 +13,8 @@ export function report(entries) {
     `\n${history.order.length} actions in ${history.height} blocks and ${history.chain.at(-1)?.epoch + 1} epochs;`,
     `${count('submit')} copies sent, ${history.all('action').filter(({ flaw }) => flaw).length} forged; ${count('receipt')} receipts,`,
     `${count('read')} reads, ${count('stateHash')} state hashes, ${count('unproved')} answers unproved;`,
-    `${history.placeOf.size - history.order.length} rows paid, ${count('runPaid')} runs finished; ${refused('over-quota')} refused as over quota, ${refused('frozen')} as frozen;`,
+    `${history.order.flatMap(({ payments }) => payments).length} rows paid, ${count('runPaid')} runs finished; ${refused('over-quota')} refused as over quota, ${refused('frozen')} as frozen;`,
+    `${count('statement')} statements with ${history.all('statement').flatMap(({ lines }) => lines).length} lines, ${count('entry')} old receipts, ${history.all('archiveSearched')[0]?.erased ?? 0} erased posts sought;`,
     `${history.chain.flatMap(({ accused }) => accused).length} lies proved; ${count('fault')} faults`,
   );
   return Object.keys(checks).filter((name) => {

@@ -27,8 +27,8 @@ export const operations = {
   leave: (space) => join(octet(7), varint(space)),
   setRole: (space, member, role) => join(octet(8), varint(space), varint(member), octet(role)),
   post: (space, words, body = join(randomBytes(SALT_BYTES), words), start = join(octet(9), varint(space), varint(words.length))) =>
-    Object.assign(join(start, octet(1), body), { bare: join(start, octet(0), fromHex(sha256(body))) }),
-  erase: (post) => join(octet(10), varint(post), octet(0)),
+    Object.assign(join(start, octet(1), body), { bare: join(start, octet(0), fromHex(sha256(body))), salt: body.subarray(0, SALT_BYTES) }),
+  erase: (post, proof) => join(octet(10), varint(post), ...(proof ? [octet(1), proof.record, varint(proof.path.length), fromHex(proof.path.join(''))] : [octet(0)])),
   appointSteward: (keys) => join(octet(11), newKey(keys)),
   propose: (change) => join(octet(12), change),
   approve: (proposal, change) => join(octet(13), varint(proposal), change),
@@ -75,6 +75,8 @@ export const changes = {
   replace: (candidate) => join(octet(3), candidate),
   issue: (recipient, amount) => join(octet(4), varint(recipient), varint(amount)),
   setFrozen: (account, isFrozen) => join(octet(5), varint(account), octet(isFrozen ? 1 : 0)),
+  setArchive: (account, address) => join(octet(20), varint(account), text(address)),
+  requireArchives: (count) => join(octet(21), varint(count)),
 };
 
 const toSign = (network, unsigned) => join(text('commons/action/1'), fromHex(network), unsigned);

@@ -113,6 +113,7 @@ export function openBody(encoded, header) {
   return {
     accused: evidence.map(({ accused, event }) => accused ?? event.creator),
     ruledAgainst: ruling ? [...ruling.convicted, ...ruling.suspended] : [],
+    rulingId: ruling && sha256(ruling.encoded),
     actions: actions.map(({ action, outcome }) => [action.toString('base64'), outcome.verdict, outcome.created]),
   };
 }

@@ -201,10 +201,12 @@ const PROBLEMS = [
   'not-found', 'too-many', 'overloaded', 'not-ready', 'behind', 'outcome-unknown', 'frozen', 'over-quota', 'archived',
 ];
 
+const inclusion = (r) => ({ id: r.hex(), position: r.varint(), outcome: outcome(r), path: r.list(hash) });
+
 const reply = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'problem', code: PROBLEMS[r.varint()], detail: r.text(), overQuota: r.optional(() => ({ quota: r.varint(), isCoops: r.flag(), retryAfterSeconds: r.varint() })) }),
-    1: () => ({ kind: 'receipt', id: r.hex(), position: r.varint(), outcome: outcome(r), path: r.list(hash) }),
+    1: () => ({ kind: 'receipt', ...inclusion(r) }),
     2: () => ({ kind: 'closed', proof: stateProof(r) }),
     3: () => ({ kind: 'value', proof: stateProof(r) }),
     4: () => ({ kind: 'stateHash', hash: r.hex() }),
@@ -213,6 +215,8 @@ const reply = (r) =>
       kind: 'status', network: r.hex(), nodeId: r.varint(), phase: PHASES[r.varint()], reason: r.text(), peers: r.varint(),
       round: r.varint(), eventsHeld: r.varint(), newestVersion: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
     }),
+    20: () => ({ kind: 'lines', before: lineChain(r), lines: r.bytes() }),
+    21: () => ({ kind: 'entry', action: r.bytes(), ...inclusion(r) }),
   });
 
 export const frame = (r) =>

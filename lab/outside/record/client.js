@@ -1,10 +1,12 @@
 // Single requests to single nodes. Each answer is verified and logged, but not judged: that is for the checker.
-import { bytes, demand, fromHex, join, octet, text, varint } from '../protocol/encoding.js';
+import { bytes, demand, fromHex, join, octet, sha256, text, varint } from '../protocol/encoding.js';
+import { encodeChain, openPage } from '../protocol/lines.js';
 import { hashOfBody, isUsed, openBody, openNumber, openReceipt, openRecord, openRun } from '../protocol/proofs.js';
 import { Connection } from './connection.js';
 import { now } from './log.js';
 
 const QUERY_KINDS = { accounts: 1, spaces: 2, posts: 3, governance: 5, runs: 6, number: 9 };
+const PAGE_LEVELS = 8;
 const REDIAL_MILLIS = 200;
 
 export class Client {
@@ -63,6 +65,39 @@ export class Client {
     const asked = { array: 'runs', number: `${payer} ${name}`, minPosition: this.highest.position, askedAt: now() };
     return this.#ask(node, join(octet(3), octet(QUERY_KINDS.runs), varint(payer), text(name), varint(asked.minPosition)), {}, {
       value: ({ proof }, anchor) => this.#logRead(node, asked, openRun(payer, name, proof, anchor), anchor),
+    });
+  }
+
+  /** What an erasure of that post must carry: nothing while its page is not full. No run here fills a volume. */
+  authorship(node, post) {
+    const asked = { array: 'posts', number: post, minPosition: this.highest.position };
+    return this.#ask(node, join(octet(3), octet(QUERY_KINDS.posts), varint(post), varint(asked.minPosition)), {}, {
+      value: ({ proof }, anchor) => {
+        this.#reading(node, asked, proof, anchor);
+        const isFull = post >> PAGE_LEVELS < proof.summary.posts.count >> PAGE_LEVELS;
+        return { proof: isFull && { record: proof.leaves[0].record, path: proof.leaves[0].path.slice(0, PAGE_LEVELS) } };
+      },
+    });
+  }
+
+  /** About so many lines, which end with that chain. */
+  lines(node, account, chain, count) {
+    return this.#ask(node, join(octet(20), varint(account), encodeChain(chain), varint(0), varint(count)), {}, {
+      lines: (page) => ({ ...page, lines: openPage(page, chain) }),
+    });
+  }
+
+  entryAt(node, position) {
+    return this.#entry(node, join(octet(22), varint(position)), { position });
+  }
+
+  entryOf(node, signer, number) {
+    return this.#entry(node, join(octet(23), varint(signer), varint(number)), { signer, number });
+  }
+
+  #entry(node, request, asked) {
+    return this.#ask(node, request, {}, {
+      entry: (reply, anchor) => this.log.add('entry', { node, asked, id: reply.id, ...openReceipt(sha256(reply.action), reply, anchor), block: this.#saw(anchor).hash }),
     });
   }
 
@@ -139,5 +174,6 @@ export class Client {
 
   #saw(anchor) {
     if (anchor.height > this.highest.height) this.highest = anchor;
+    return anchor;
   }
 }

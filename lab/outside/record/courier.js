@@ -17,6 +17,8 @@ export function within(millis, promise) {
 export class Courier {
   /** How many actions are still being sent. */
   unsettled = 0;
+  /** The signer, number and verdict of each action that has its receipt. */
+  settled = [];
 
   constructor(client, random) {
     Object.assign(this, { client, random, log: client.log });
@@ -46,6 +48,7 @@ export class Courier {
     const send = (node) => this.client.submit(node, action, this.#saysRepeat(copies++ > 0));
     const answer = await this.#persist(send, ({ kind }) => kind === 'receipt' || kind === 'closed');
     this.unsettled--;
+    if (answer.kind === 'receipt') this.settled.push({ signer: action.account, number: action.number, verdict: answer.verdict });
     return answer;
   }
 
@@ -56,11 +59,16 @@ export class Courier {
 
   async receiptOf(action) {
     const answer = await this.deliver(action);
-    return answer.kind === 'receipt' ? answer : this.fetchReceipt(action.id);
+    return answer.kind === 'receipt' ? answer : this.fetchReceipt(action.id, (node) => this.client.entryOf(node, action.account, action.number));
   }
 
-  fetchReceipt(id) {
-    return this.#persist((node) => this.client.fetchReceipt(node, id), ({ kind }) => kind === 'receipt');
+  /** Nodes that have pruned its block no longer know it by its id, so then it is asked for in the other way. */
+  fetchReceipt(id, askOtherwise) {
+    const ask = async (node) => {
+      const answer = await this.client.fetchReceipt(node, id);
+      return answer.code === 'not-found' ? askOtherwise(node) : answer;
+    };
+    return this.#persist(ask, (answer) => answer.id === id && ['receipt', 'entry'].includes(answer.kind));
   }
 
   async read(array, number = 0) {

@@ -1,6 +1,7 @@
 // The members, and all that they get up to.
 import { batchesOf, changes, keyPair, operations } from '../protocol/actions.js';
 import { fromHex, join, sha256 } from '../protocol/encoding.js';
+import { within } from './courier.js';
 import { now } from './log.js';
 
 const MEMBERS = 200;
@@ -9,9 +10,12 @@ const SPACES = 6;
 const MEMBERS_OF_SPACES = 8;
 const CREDITS_EACH = 1_000;
 const ADMIN = 3;
+const READ_MILLIS = 3_000;
 const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
 
 export class Crowd {
+  /** The posts whose erasure has its receipt, each with its salt. */
+  erased = [];
   #courier;
   #random;
   #replayable = [];
@@ -145,13 +149,18 @@ export class Crowd {
   async post() {
     const author = this.#sociable();
     const body = Buffer.alloc(this.#random.chance(0.02) ? 16_384 : this.#random.between(1, 300), `${now()}`);
-    const { created } = await this.#deliver(author, operations.post(this.#anySpace(), body));
-    if (created > 0) this.#posts.push({ post: created - 1, author });
+    const operation = operations.post(this.#anySpace(), body);
+    const { created } = await this.#deliver(author, operation);
+    if (created > 0) this.#posts.push({ post: created - 1, author, salt: operation.salt });
   }
 
-  erase() {
-    const { post = 0, author = this.#anyone() } = this.#random.pick(this.#posts) ?? {};
-    this.#deliver(this.#random.chance(0.8) ? author : this.#sociable(), operations.erase(post));
+  /** If the post cannot be read, the erasure goes without a proof. */
+  async erase() {
+    const { post = 0, author = this.#anyone(), salt } = this.#random.pick(this.#posts) ?? {};
+    const signer = this.#random.chance(0.8) ? author : this.#sociable();
+    const read = await within(READ_MILLIS, this.#courier.client.authorship(this.#courier.anyNode(), post));
+    const { verdict } = await this.#deliver(signer, operations.erase(post, read?.proof));
+    if (verdict === 0 && salt) this.erased.push({ post, salt });
   }
 
   /** A payment by the old key races the rotation, and another follows it. */

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Trust } from '../protocol/trust.js';
 import { Random } from '../random.js';
+import { Bookkeeper } from './bookkeeper.js';
 import { Client } from './client.js';
 import { Council } from './council.js';
 import { Courier, within } from './courier.js';
@@ -13,6 +14,7 @@ import { Treasury } from './treasury.js';
 
 /** A node that comes back is given two minutes. Nothing else may take longer. */
 const DEADLINE_MILLIS = 120_000;
+const ERASING_MILLIS = 100_000;
 const TICK_MILLIS = 20;
 const POLL_MILLIS = 250;
 /** While the network stands still, this many seconds' worth of actions pile up, and no more. */
@@ -21,12 +23,13 @@ const READS_PER_ACTION = 0.3;
 /** Fetching the whole order again is the recorder's own work, and grows with the run. This is a few minutes' worth. */
 const BLOCKS_PER_DEADLINE = 5_000;
 const WITNESSES_PER_BLOCK = 10;
-const PAUSE_MILLIS = { quarrel: 500, moderate: 2_000, payRun: 2_000, freeze: 20_000, flood: 60_000 };
+const PAUSE_MILLIS = { lookBack: 500, quarrel: 500, moderate: 2_000, payRun: 2_000, freeze: 20_000, flood: 60_000 };
 
 export class Recorder {
   #isLoading = false;
   #random;
   #treasury;
+  #bookkeeper;
   #householdDice;
   #sidelines;
 
@@ -37,14 +40,18 @@ export class Recorder {
     this.courier = new Courier(this.client, this.#random);
     this.council = new Council(this.courier, operatorKeys);
     this.crowd = new Crowd(this.courier, this.#random);
+    this.#bookkeeper = new Bookkeeper(this.courier, new Random(seed, 'bookkeeper'));
     this.#householdDice = new Random(seed, 'household');
     this.#treasury = new Treasury(this.courier, new Random(seed, 'treasury'));
   }
 
-  async start(movesPerSecond) {
+  /** Without an archive, nobody promises that the past is kept. */
+  async start(movesPerSecond, archive) {
+    this.archive = archive;
     this.log.announce('network', { id: this.client.trust.network, nodes: this.client.nodes.length });
     await this.expect('the members are enrolled', this.crowd.gather(this.council));
     await this.expect('the treasury is opened', this.#treasury.open(this.crowd, this.council));
+    if (archive) await this.expect('the archive is listed', archive.open(this));
     this.log.announce('loading', { movesPerSecond });
     this.#isLoading = true;
     this.#load(movesPerSecond);
@@ -52,7 +59,10 @@ export class Recorder {
     this.#compareNodes();
     const outcasts = new Outcasts(this.courier, this.crowd, this.council);
     const household = new Household(this.courier, this.crowd, this.#householdDice, this.#treasury.bank);
-    this.#sidelines = Promise.all([this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood'), this.#repeat(household, 'quarrel'), this.#repeat(household, 'moderate')]);
+    this.#sidelines = Promise.all([
+      this.#repeat(this.#treasury, 'payRun'), this.#repeat(outcasts, 'freeze'), this.#repeat(outcasts, 'flood'),
+      this.#repeat(household, 'quarrel'), this.#repeat(household, 'moderate'), this.#repeat(this.#bookkeeper, 'lookBack'),
+    ]);
   }
 
   /** Waits for what must happen in time. If it does not, the record says so and the run is over. */
@@ -77,13 +87,24 @@ export class Recorder {
     const { client, courier, crowd } = this;
     this.#isLoading = false;
     await this.expect('every action is settled', this.#sidelines.then(() => until(() => courier.unsettled === 0)));
-    await this.expect('a last action gets its receipt', crowd.probe().then(({ block }) => this.log.add('last', { block })));
+    await this.expect('a further action gets its receipt', crowd.probe());
     await this.expect('every node serves', Promise.all(client.nodes.map((node) => this.untilWell(node))));
     await Promise.all(client.nodes.flatMap((node) => crowd.members.map(({ account }) => client.read(node, 'accounts', account))));
+    if (this.archive) await this.expect('every node is asked about the past', Promise.all([this.#bookkeeper.recallEverywhere(), this.#searchArchive()]));
+    this.log.announce('released', (await courier.read('governance')).archives.released);
+    // After every read, since the archive goes on attesting, and only what is in the final order can be judged.
+    await this.expect('a last action gets its receipt', crowd.probe().then(({ block }) => this.log.add('last', { block })));
     const { height } = client.highest;
     for (let from = 1; from <= height; from += BLOCKS_PER_DEADLINE) {
       await this.expect('the blocks are fetched again', this.#fetchBlocks(from, Math.min(from + BLOCKS_PER_DEADLINE - 1, height)));
     }
+  }
+
+  /** It removes a text as soon as it meets the erasure's block. */
+  async #searchArchive() {
+    let held = [];
+    for (const due = now() + ERASING_MILLIS; (held = await this.archive.holding(this.crowd.erased)).length > 0 && now() < due; ) await sleep(POLL_MILLIS);
+    this.log.add('archiveSearched', { erased: this.crowd.erased.length, held });
   }
 
   async #load(movesPerSecond) {

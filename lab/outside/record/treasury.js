@@ -6,7 +6,7 @@ const PAYEES = 5;
 const MOST_ROWS = 2 * BATCH_ROWS;
 const MOST_PER_ROW = 9;
 const CREDITS = 1e9;
-const [DONE, ALREADY_PAID] = [0, 33];
+const DONE = 0;
 
 export class Treasury {
   #courier;
@@ -33,17 +33,16 @@ export class Treasury {
     const id = paymentId(payer.account, name, row, ...rows[row]);
     this.#courier.log.add('action', { id, account: payer.account });
     const funding = this.#courier.perform(bank, operations.transfer(payer.account, rows.reduce((sum, [, amount]) => sum + amount, 0)));
-    await Promise.all(batchesOf(name, rows).map(async (batch) => {
-      if (!(await this.#payTwice(name, batch))) await funding.then(() => this.#payTwice(name, batch));
-    }));
+    const paid = await Promise.all(batchesOf(name, rows).map(async (batch) => (await this.#payTwice(name, batch)) ?? funding.then(() => this.#payTwice(name, batch))));
+    const position = paid[Math.floor(row / BATCH_ROWS)].position + 1 + (row % BATCH_ROWS);
     await funding;
     this.#courier.log.add('runPaid', { payer: payer.account, name, rows });
     const otherRows = batchesOf(name, [...rows.slice(1), [bank.account, 1]])[0];
-    await Promise.all([this.#courier.perform(payer, otherRows), this.#courier.fetchReceipt(id)]);
+    await Promise.all([this.#courier.perform(payer, otherRows), this.#courier.fetchReceipt(id, (node) => this.#courier.client.entryAt(node, position))]);
     await Promise.all([bank, payer, ...this.payees].map(({ account }) => this.#courier.read('accounts', account)));
   }
 
-  /** Whether the batch is now paid. */
+  /** The receipt of the copy that paid the batch, if one did. */
   async #payTwice(name, batch) {
     const { client } = this.#courier;
     const receipts = await Promise.all([0, 1].map(async () => {
@@ -52,6 +51,6 @@ export class Treasury {
       client.readRun(this.#courier.anyNode(), this.payer.account, name);
       return receipt;
     }));
-    return receipts.some(({ verdict }) => verdict === DONE || verdict === ALREADY_PAID);
+    return receipts.find(({ verdict }) => verdict === DONE);
   }
 }

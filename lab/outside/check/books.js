@@ -1,0 +1,55 @@
+// Every account's lines, worked out from the final order alone.
+import { ISSUED, NONE, NO_LINES, PAID, RECEIVED, UNMOVED, extended } from '../protocol/lines.js';
+
+const DONE = 0;
+
+export class Books {
+  #entries = new Map();
+
+  constructor(order) {
+    for (const { action, verdict, position, payments, block: { time } } of order) {
+      const { signer, number, operation } = action;
+      this.#enter({ position, time }, creditOf(action), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
+      for (const [row, { position }] of payments.entries()) {
+        this.#enter({ position, time }, { payer: signer, ...operation.rows[row], reference: operation.name }, true, {});
+      }
+    }
+  }
+
+  /** The lines above the first position, up to the second. */
+  lines(account, after, through) {
+    return this.#of(account).filter(({ line }) => after < line.position && line.position <= through).map(({ line }) => line);
+  }
+
+  chainAt(account, position) {
+    return this.#of(account).findLast(({ line }) => line.position <= position)?.chain ?? NO_LINES;
+  }
+
+  #of(account) {
+    return this.#entries.get(account) ?? this.#entries.set(account, []).get(account);
+  }
+
+  #enter(place, credit, isDone, { signer, ...signed }) {
+    const parties = isDone && credit ? [signer, credit.payer, credit.recipient] : [signer];
+    for (const account of new Set(parties.filter((party) => party !== undefined))) {
+      const line = { ...place, ...(account === signer ? signed : { numberPlusOne: 0 }), ...flowOf(account, credit, isDone, signer) };
+      this.#of(account).push({ line, chain: extended(this.#of(account).at(-1)?.chain ?? NO_LINES, line) });
+    }
+  }
+}
+
+/** Issued credits have no payer. */
+function creditOf({ signer, operation }) {
+  const { kind, payer, recipient, amount, reference, name, change } = operation;
+  if (kind === 'transfer') return { payer: signer, recipient, amount, reference };
+  if (kind === 'collect') return { payer, recipient, amount, reference: name };
+  return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };
+}
+
+function flowOf(account, credit, isDone, signer) {
+  if (!credit) return { flow: NONE };
+  const { payer, recipient, amount, reference } = credit;
+  if (payer === undefined) return isDone && account === recipient ? { flow: ISSUED, counterparty: signer, amount, reference } : { flow: NONE };
+  const flow = !isDone || payer === recipient ? UNMOVED : account === payer ? PAID : RECEIVED;
+  return { flow, counterparty: account === payer ? recipient : payer, amount, reference };
+}
