@@ -35,7 +35,7 @@ public record Pace(
                 rosterSize,
                 eventMillis,
                 Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis),
-                PULL_DELAY_MILLIS,
+                coop.tidewater.replica.X.DELAY,
                 uplinkBytesPerSecond,
                 sharesChecking);
     }
