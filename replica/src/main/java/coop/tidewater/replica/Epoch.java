@@ -244,7 +244,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         long lateRound = graph.decidedRound() - FRESH_ROUNDS - 1;
         unorderedOwn.removeIf(ref -> ref.round() < lateRound - FRESH_ROUNDS - 1);
         areOwnEventsLate = !unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound;
-        link.sawOwnEvents(coop.tidewater.replica.X.CUT > 0 && areOwnEventsLate);
+        link.sawOwnEvents(areOwnEventsLate);
         unorderedOwn.addLast(own.ref());
     }
 

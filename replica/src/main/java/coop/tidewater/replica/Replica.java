@@ -139,7 +139,7 @@ public final class Replica {
         switch (message) {
             case Vouch vouch -> epoch.vouching.receive(peer, vouch);
             case CompactEvent event -> {
-                if (coop.tidewater.replica.X.NEXT > 0 && event.epoch() == epoch.roster.epoch() + 1 && epoch.roster.creatorOf(peer) >= 0) {
+                if (event.epoch() == epoch.roster.epoch() + 1 && epoch.roster.creatorOf(peer) >= 0) {
                     nextEpochEvents.keep(peer, event, epoch.roster.size());
                 }
                 epoch.receive(peer, event);

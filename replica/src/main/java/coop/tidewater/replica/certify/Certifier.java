@@ -375,7 +375,7 @@ public final class Certifier {
             return false;
         }
         effects.certify(proof);
-        if (oldest.ownShare != null && coop.tidewater.replica.X.PASSON > 0) {
+        if (oldest.ownShare != null) {
             passOn(proof);
         }
         pending.removeFirst();

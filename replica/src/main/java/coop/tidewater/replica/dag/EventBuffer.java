@@ -194,7 +194,7 @@ public final class EventBuffer {
             return;
         }
         budgets.payOwn(event);
-        if (sponsor >= 0 && coop.tidewater.replica.X.SPONSOR > 0) {
+        if (sponsor >= 0) {
             tips.cameOutOfTurn(sponsor);
         }
     }
@@ -312,7 +312,7 @@ public final class EventBuffer {
         }
         if (child.missing > 0) {
             wantInFullIf(
-                    isAcrossAFork(child) || coop.tidewater.replica.X.ANCIENT > 0 && isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+                    isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
@@ -325,7 +325,7 @@ public final class EventBuffer {
     }
 
     private @Nullable EventRef likeliestForkIn(long slot) {
-        EventRef pushed = coop.tidewater.replica.X.CONTESTED > 0 && tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
+        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
         return pushed != null && graph.find(pushed) != null ? pushed : null;
     }
 
@@ -342,7 +342,7 @@ public final class EventBuffer {
      * If all hold the same branch they go on matching, and to pull them in full would cost a second copy of every event.
      */
     private boolean isAcrossAFork(BufferedEvent child) {
-        return (coop.tidewater.replica.X.ACROSS == 0 ? tips.hasForkers() : mismatched.cardinality() > (coop.tidewater.replica.X.ACROSS == 2 ? 1 : roster.tolerated()))
+        return mismatched.cardinality() > roster.tolerated()
                 && child.isCompact()
                 && !child.isWantedInFull
                 && !tips.isForker(child.ref().creator())
@@ -447,7 +447,7 @@ public final class EventBuffer {
     /** @param mayPull whether peers still hold the rounds that this node lacks */
     public void sweep(boolean mayPull) {
         reviewBuffer();
-        if (coop.tidewater.replica.X.SLOTWAIT > 0) missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
+        missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
         if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
             mismatched.clear();
         }

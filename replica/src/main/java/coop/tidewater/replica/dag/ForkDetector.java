@@ -110,7 +110,7 @@ public final class ForkDetector {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }
-        if (!unheeded.isEmpty() && coop.tidewater.replica.X.ALERT > 0) {
+        if (!unheeded.isEmpty()) {
             sendQueue.send(
                     seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
         }

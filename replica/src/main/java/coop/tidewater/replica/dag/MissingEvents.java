@@ -147,7 +147,7 @@ final class MissingEvents {
                 passDown(missing, event);
                 if (event.sender != BufferedEvent.FROM_LOG
                         && missing.asked.get(event.sender)
-                        && coop.tidewater.replica.X.CHAIN > 0 && isWantedByTheHeeded(missing)) {
+                        && isWantedByTheHeeded(missing)) {
                     askForItsChain(event);
                 }
             }

@@ -35,7 +35,7 @@ public record Pace(
                 rosterSize,
                 eventMillis,
                 Math.max(MIN_HEARTBEAT_MILLIS, 4 * eventMillis),
-                coop.tidewater.replica.X.DELAY,
+                PULL_DELAY_MILLIS,
                 uplinkBytesPerSecond,
                 sharesChecking);
     }
