@@ -64,11 +64,6 @@ public final class EventBuffer {
     /** The hashes of events just below the floor, by slot, kept while catching up: compact events above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
 
-    /** The creators whose compact events have lately failed to match the parents held here, and when the last began to. */
-    private final BitSet mismatched = new BitSet();
-
-    private long mismatchedMillis;
-
     public EventBuffer(
             Roster roster,
             Pace pace,
@@ -112,7 +107,7 @@ public final class EventBuffer {
         boolean tellsMore = copy != null && copy.isCompact() && event.wholeEvent() != null;
         if (graph.find(ref) != null || (copy != null && !tellsMore)) {
             counters.add(Mark.EVENTS_DUPLICATE);
-            if (isPushed(sender, ref) && pushes.add(event, false, clock.nowMillis())) {
+            if (isPushed(sender, ref) && pushes.add(event, clock.nowMillis())) {
                 cameInTurnAfterAll(ref, copy);
             }
         } else if (reputation.isSuspect(sender, Role.SENDER) || !EventLimits.allow(event, roster.size())) {
@@ -179,24 +174,21 @@ public final class EventBuffer {
         if (!paysItself && sponsor < 0) {
             counters.add(Mark.EVENTS_OVER_LIMIT);
         } else if (isSigned(sender, event)) {
-            charge(event, paysItself, sponsor);
+            if (paysItself) {
+                budgets.payOwn(event);
+            } else {
+                chargeSponsor(event, sponsor);
+            }
             listener.arrived(sender, event);
-            boolean isInTurn = isPushed && pushes.add(event, rival != null, clock.nowMillis());
+            boolean isInTurn = isPushed && pushes.add(event, clock.nowMillis());
             take(new BufferedEvent(event, sender, sponsor < 0 ? creator : sponsor, clock.nowMillis(), !isInTurn));
         }
     }
 
-    /** What was hard to get here would be hard to get for all who are shown it by this node, so its sponsor loses standing. */
-    private void charge(CompactEvent event, boolean paysItself, int sponsor) {
-        if (!paysItself) {
-            reputation.report(roster.seat(sponsor).id(), Offence.SPONSORED, budgets.paySponsored(sponsor, event));
-            counters.add(Mark.EVENTS_SPONSORED);
-            return;
-        }
-        budgets.payOwn(event);
-        if (sponsor >= 0) {
-            tips.cameOutOfTurn(sponsor);
-        }
+    /** What cannot pay for itself would be hard to get for all who are shown it by this node, so its sponsor loses standing. */
+    private void chargeSponsor(CompactEvent event, int sponsor) {
+        reputation.report(roster.seat(sponsor).id(), Offence.SPONSORED, budgets.paySponsored(sponsor, event));
+        counters.add(Mark.EVENTS_SPONSORED);
     }
 
     private boolean isSigned(int sender, CompactEvent event) {
@@ -302,7 +294,7 @@ public final class EventBuffer {
                 areAllKnown &= parents[i] != null;
                 continue;
             }
-            EventRef named = whole != null ? whole.parents().get(i) : likeliestForkIn(slot);
+            EventRef named = whole != null ? whole.parents().get(i) : null;
             parents[i] = named == null ? graph.firstRef(slot) : graph.holds(named) ? named : null;
             if (parents[i] == null
                     && (!await(named == null ? EventRequest.any(slot) : EventRequest.exactly(named), child)
@@ -316,17 +308,8 @@ public final class EventBuffer {
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
-        if (event == null && !mismatched.get(child.ref().creator())) {
-            mismatched.set(child.ref().creator());
-            mismatchedMillis = clock.nowMillis();
-        }
         wantInFullIf(event == null, child);
         return event;
-    }
-
-    private @Nullable EventRef likeliestForkIn(long slot) {
-        EventRef pushed = tips.isForker(Slot.creatorOf(slot)) ? pushes.contestedAt(slot) : null;
-        return pushed != null && graph.find(pushed) != null ? pushed : null;
     }
 
     /** Only the full form tells the hash of a parent that was dropped, or of one in a slot that is forked. */
@@ -337,12 +320,9 @@ public final class EventBuffer {
         }
     }
 
-    /**
-     * Once honest creators' events fail to match, a fork has divided the network, and others that build on a forker will fail too.
-     * If all hold the same branch they go on matching, and to pull them in full would cost a second copy of every event.
-     */
+    /** A forker's slot may mean any of its forks. To find that out only when all the parents are in would cost another round trip. */
     private boolean isAcrossAFork(BufferedEvent child) {
-        return mismatched.cardinality() > roster.tolerated()
+        return tips.hasForkers()
                 && child.isCompact()
                 && !child.isWantedInFull
                 && !tips.isForker(child.ref().creator())
@@ -409,7 +389,6 @@ public final class EventBuffer {
                 dropped++) {
             graph.eventsOf(dropped).forEach(event -> pruned.put(event.ref().packedSlot(), event.ref()));
         }
-        pushes.forgetBelow(floor);
         int held = graph.size();
         graph.certifiedThrough(round);
         counters.add(Mark.EVENTS_PRUNED, held - graph.size());
@@ -448,9 +427,6 @@ public final class EventBuffer {
     public void sweep(boolean mayPull) {
         reviewBuffer();
         missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
-        if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
-            mismatched.clear();
-        }
         missing.sweep(mayPull);
     }
 

@@ -89,6 +89,10 @@ final class MissingEvents {
         }
         dependent.awaited.add(missing);
         dependent.missing++;
+        if (request.isExact()) {
+            // It may have been waiting already, and those who hold it have then been passed down before.
+            metBy(dependent.ref()).forEach(above -> above.hasNews = true);
+        }
     }
 
     /** The peer lists as its tip an event that this node lacks. Most likely it is on its way, so there is no hurry. */

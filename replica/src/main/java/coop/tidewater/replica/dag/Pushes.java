@@ -26,7 +26,6 @@ final class Pushes {
     private final double eventsPerSecond;
     private final long[] newestSlots;
     private final List<TokenBucket> bursts;
-    private final TreeMap<Long, EventRef> contested = new TreeMap<>();
 
     Pushes(int rosterSize, Pace pace, Hashgraph graph, BufferedEvents buffered) {
         this.graph = graph;
@@ -42,12 +41,9 @@ final class Pushes {
     }
 
     /** Notes a push, and tells whether it came in turn. */
-    boolean add(CompactEvent compact, boolean hasRival, long nowMillis) {
+    boolean add(CompactEvent compact, long nowMillis) {
         EventRef event = compact.ref();
         newestSlots[event.creator()] = event.packedSlot();
-        if (hasRival) {
-            contested.put(event.packedSlot(), event);
-        }
         // A lost packet holds up some of a creator's events, which then come at once.
         boolean keepsThePace = bursts.get(event.creator())
                 .take(1, nowMillis, PACE_SLACK * eventsPerSecond, eventsPerSecond * LATE_MILLIS / 1000);
@@ -63,18 +59,5 @@ final class Pushes {
                 || Slot.roundOf(before) < graph.floor()
                 || graph.first(before) != null
                 || !buffered.at(before).isEmpty();
-    }
-
-    /**
-     * What a forker pushed for this slot, if another of its events had got there first. The pushed one is what most others
-     * hold and build on, so it is the best guess for a compact event's parent. A wrong guess costs only a pull.
-     */
-    @Nullable
-    EventRef contestedAt(long packedSlot) {
-        return contested.get(packedSlot);
-    }
-
-    void forgetBelow(long floor) {
-        contested.headMap(Slot.pack(0, floor, 0)).clear();
     }
 }

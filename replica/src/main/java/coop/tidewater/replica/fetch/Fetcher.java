@@ -259,6 +259,9 @@ public final class Fetcher<K> {
     private long queue(Source busy, Request request) {
         request.queuedFor = busy;
         busy.queued++;
+        if (isSuspect(busy.peer)) {
+            tried(request, busy.peer);
+        }
         return random.nextLong(1 + busy.answerMillis() * Math.ceilDiv(busy.queued, 2 * busy.window));
     }
 
@@ -268,10 +271,15 @@ public final class Fetcher<K> {
         request.askedMillis = clock.nowMillis();
         source.awaited++;
         send(peer, request.item);
-        if (++request.tries % ANYONE_EVERY_TRIES == 0) {
-            askAnyone(request.item, other -> other.id != peer.id);
-        }
+        tried(request, peer);
         return 2 * source.answerMillis() + policy.patienceMillis;
+    }
+
+    /** To find a suspect busy is a try too, or a liar could keep an item to itself by filling its window with junk. */
+    private void tried(Request request, Peer holder) {
+        if (++request.tries % ANYONE_EVERY_TRIES == 0) {
+            askAnyone(request.item, other -> other.id != holder.id);
+        }
     }
 
     /** A long shot. It takes no room and is held against nobody, since the item may not exist. */

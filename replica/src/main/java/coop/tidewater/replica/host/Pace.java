@@ -22,7 +22,7 @@ public record Pace(
 
     private static final int MIN_EVENT_MILLIS = 25;
     private static final int MIN_HEARTBEAT_MILLIS = 500;
-    private static final int PULL_DELAY_MILLIS = 20;
+    private static final int PULL_DELAY_MILLIS = 10;
 
     /** Every event costs every node a message and a signature check, so 300 nodes take 110 ms where four take 25. */
     public static int usualEventMillis(int rosterSize) {

@@ -5,7 +5,7 @@ package coop.tidewater.replica.peers;
  * a lie, so a debt only decides who is preferred, and always runs out.
  */
 public enum Offence {
-    /** Its event was not pushed in order and at the honest pace, or needed one that was not. Others may lack it. */
+    /** Its event was not pushed in order and at the honest pace. Others may lack it. */
     OUT_OF_TURN(Role.PARENT, 100),
     /** Its event needed one that could not pay for itself, such as a second event for a slot. */
     SPONSORED(Role.PARENT, 1_000),

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.replica.peers.Offence;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -86,6 +88,28 @@ class EventBufferTest implements EventBuffer.Listener {
 
         buffer.certifiedThrough(DEPTH + 1);
         assertThat(requests()).contains(EventRequest.parentsOf(early.ref()));
+    }
+
+    /** Or a liar that was first to send an event could keep its parents' hashes from this node. */
+    @Test
+    void whoeverHoldsADescendantIsAskedForThemToo() {
+        growHonestGraphTo(3);
+        var selfParent = new EventRef(new Slot(LIAR, 0, 0), Hash.ZERO);
+        var heldBack = new EventRef(new Slot(2, 3, 20), Hash.ZERO);
+        Event early = event(new Slot(LIAR, 3, 0), List.of(selfParent, heldBack));
+        buffer.receive(3, CompactEvent.bare(event(new Slot(3, 4, 0), List.of(early.ref()))));
+        buffer.receive(LIAR, CompactEvent.bare(early));
+        buffer.sweep(true);
+
+        buffer.certifiedThrough(DEPTH + 1);
+        node.reputation.report(LIAR, Offence.FORGED_ANSWER);
+        buffer.sweep(true);
+        buffer.tick(true);
+
+        assertThat(node.sent)
+                .anyMatch(sent -> sent.peer() == 3
+                        && sent.message() instanceof Message.Pull pull
+                        && pull.wants().contains(EventRequest.parentsOf(early.ref())));
     }
 
     /** A liar that has opened all the requests that it may gets its events' parents asked for one at a time. */

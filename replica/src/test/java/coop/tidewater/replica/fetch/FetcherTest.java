@@ -60,6 +60,15 @@ class FetcherTest {
     }
 
     @Test
+    void anItemThatWaitsBehindThemIsAskedOfOthersInTime() {
+        IntStream.range(0, 20).forEach(junk -> want("junk " + junk, 1));
+        want("sound", 1);
+        run(30_000);
+
+        assertThat(asks).anyMatch(ask -> ask.item().equals("sound") && ask.peer() != 1);
+    }
+
+    @Test
     void norDoTheyOnceTheLiarThatNamedThemHasHungUp() {
         IntStream.range(0, 1_000).forEach(junk -> want("junk " + junk, 1));
         node.peers.disconnected(1);
