@@ -33,7 +33,6 @@ import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.mempool.Mempool;
-import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
@@ -62,7 +61,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     private final Certifier certifier;
     private final Mempool mempool;
     private final Peers peers;
-    private final LinkEstimate link;
     private final SignatureChecks signatures;
     private final Effects effects;
     private final Clock clock;
@@ -95,7 +93,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         this.certifier = certifier;
         this.mempool = mempool;
         this.peers = peers;
-        this.link = sendQueue.link();
         this.signatures = signatures;
         this.effects = effects;
         this.clock = clock;
@@ -112,7 +109,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         gossip = new Gossip(roster, graph, tips, certifier, peers, sendQueue, clock, counters, guard::signedRound);
         vouching = new Vouching(roster, pace, graph, tips, certifier, peers, effects, clock, counters);
         forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
-        pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, link, clock);
+        pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, sendQueue.link(), clock);
         creator = certifier.isSeated()
                 ? new EventCreator(self, pace, graph, tips, certifier, guard, pacer, durability, counters, this)
                 : null;
@@ -244,7 +241,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         long lateRound = graph.decidedRound() - FRESH_ROUNDS - 1;
         unorderedOwn.removeIf(ref -> ref.round() < lateRound - FRESH_ROUNDS - 1);
         areOwnEventsLate = !unorderedOwn.isEmpty() && unorderedOwn.getFirst().round() <= lateRound;
-        link.sawOwnEvents(areOwnEventsLate);
         unorderedOwn.addLast(own.ref());
     }
 

@@ -2,7 +2,6 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
-import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -28,7 +27,6 @@ import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;

@@ -11,9 +11,7 @@ import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What each creator has pushed to this node. An honest one pushes all its events to everybody, in order and at its pace,

@@ -18,7 +18,6 @@ public final class LinkEstimate {
     private double share = 1;
     private long unqueuedMillis;
     private long promptMillis;
-    private boolean areOwnEventsLate;
 
     public LinkEstimate(Clock clock) {
         this.clock = clock;
@@ -45,7 +44,7 @@ public final class LinkEstimate {
     public void sawEcho(Peer peer, long roundTripMillis) {
         if (roundTripMillis < Math.min(peer.roundTripMillis() + QUEUED_MILLIS, SLOW_MILLIS)) {
             unqueuedMillis = clock.nowMillis();
-            share = areOwnEventsLate ? share : Math.min(1, share + LINK_GAIN);
+            share = Math.min(1, share + LINK_GAIN);
         }
         if (roundTripMillis < QUEUED_MILLIS) {
             promptMillis = clock.nowMillis();
@@ -53,20 +52,11 @@ public final class LinkEstimate {
         peer.sawRoundTrip(roundTripMillis);
     }
 
-    /** Own events that are ordered late are the other sign of a weak link. */
-    public void sawOwnEvents(boolean areLate) {
-        areOwnEventsLate = areLate;
-        cutIf(areLate);
-    }
-
     /** @param hasPeers whether enough are connected for their silence to say anything about the link */
     public void sweep(boolean hasPeers) {
-        cutIf(hasPeers && isCongested());
-        areOwnEventsLate = false;
-    }
-
-    private void cutIf(boolean isWeak) {
-        share = isWeak ? Math.max(LINK_GAIN, share * LINK_CUT) : share;
+        if (hasPeers && isCongested()) {
+            share = Math.max(LINK_GAIN, share * LINK_CUT);
+        }
     }
 
     public boolean isCongested() {

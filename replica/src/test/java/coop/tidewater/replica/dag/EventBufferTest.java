@@ -1,7 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.replica.peers.Offence;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -18,6 +16,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
