@@ -83,7 +83,7 @@ public record FolderStore(Path folder) implements ArchiveStore {
     }
 
     private UncheckedIOException failure(String verb, String name, IOException cause) {
-        return new UncheckedIOException(
-                "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage(), cause);
+        String why = "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage();
+ return new UncheckedIOException(why, new IOException(why, cause));
     }
 }

@@ -67,7 +67,7 @@ public record HttpArchive(String address) implements ArchiveReader {
                 default -> throw failure("it answers with the status " + response.statusCode());
             };
         } catch (ExecutionException e) {
-            throw failure("it cannot be read (" + e.getCause() + ")");
+            throw failure("the archive cannot be read (" + e.getCause() + ")");
         } catch (TimeoutException e) {
             throw failure("it is too slow");
         } catch (InterruptedException e) {

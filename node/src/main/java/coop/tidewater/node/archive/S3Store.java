@@ -101,9 +101,8 @@ public final class S3Store implements ArchiveStore {
         try {
             return request.get();
         } catch (SdkException e) {
-            throw new UncheckedIOException(
-                    "cannot " + verb + " s3://" + bucket + "/" + prefix + name + ": " + e.getMessage(),
-                    new IOException(e));
+            String why = "cannot " + verb + " s3://" + bucket + "/" + prefix + name + ": " + e.getMessage();
+ throw new UncheckedIOException(why, new IOException(why, e));
         }
     }
 }
