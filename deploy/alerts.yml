@@ -98,11 +98,11 @@ groups:
           summary: "Proposal {{ $labels.proposal }} ({{ $labels.change }}) has its approvals. Any operator can carry it out: 'commons roster enact {{ $labels.proposal }}'."
 
       - alert: CommonsArchiveIsFailing
-        expr: commons_archive_failing == 1
+        expr: commons_archives_failing > 0
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: "An archive does not give what it has attested to. Tell its co-op; if it cannot be mended, replace it with 'commons archive remove' and 'admit'."
+          summary: "An archive does not give what it has attested to; the node's log names it. Tell its co-op; if it cannot be mended, replace it with 'commons archive remove' and 'admit'."
 
       - alert: CommonsArchivesHaveStalled
         expr: commons_archives_stalled == 1

@@ -59,12 +59,9 @@ public final class ArchiveWatch implements AutoCloseable {
 
     public ArchiveWatch start(PrometheusRegistry registry) {
         GaugeWithCallback.builder()
-                .name("commons_archive_failing")
-                .help("1 if an archive does not give what it has attested to")
-                .labelNames("address")
-                .callback(report -> archives()
-                        .listed()
-                        .forEach(archive -> report.call(isFailing(archive.account()) ? 1 : 0, archive.address())))
+                .name("commons_archives_failing")
+                .help("How many archives do not give what they have attested to. The log names them")
+                .callback(report -> report.call((double) doubts.values().stream().filter(Doubt::isAlarming).count()))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("commons_archives_stalled")
@@ -157,10 +154,6 @@ public final class ArchiveWatch implements AutoCloseable {
     /** Above the first and up to the second; 0 if there is nothing between. */
     private long draw(long above, long through) {
         return through > above ? through - random.nextLong(through - above) : 0;
-    }
-
-    private Archives archives() {
-        return ledger.hasState() ? ledger.governance().archives() : Archives.NONE;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package coop.tidewater.node.archive;
 
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.client.Reading;
+
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -133,12 +136,11 @@ public final class Archiver implements AutoCloseable {
 
     /** Does a few seconds' work at most, and says whether more is waiting. */
     public boolean step() {
-        var query = new Query.OfGovernance();
-        Answer newest = client.answer(query).join();
-        client.haveSeen(newest.position());
-        archives = newest.open(query).orElseThrow().archives();
-        long height = newest.anchor().header().height();
-        long pages = newest.proof().summary().posts().count() / Post.PER_PAGE;
+        // This read turns from a node whose answer is old, so no liar can hold the archive back.
+        Reading<Governance> newest = client.readNewest(new Query.OfGovernance()).join();
+        archives = newest.value().orElseThrow().archives();
+        long height = newest.block().height();
+        long pages = client.answer(new Query.OfErasures(0)).join().proof().summary().posts().count() / Post.PER_PAGE;
         Reach before = held;
         try {
             for (int i = 0; i < FETCHES_PER_STEP && nextHeight() <= height && !isClosed; i++) {
