@@ -98,6 +98,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [420](420-every-answer-in-slices.md) Every answer in slices, and blocks one by one
 - [311](311-snapshot-chunks-and-staging.md) Snapshots in bounded chunks, beside a good state
 - [440](440-room-on-the-disks.md) Room on the disks
+- [441](441-archives.md) Archives
+- [442](442-erasing-for-real.md) Erasing for real
 
 ## Operating a network
 

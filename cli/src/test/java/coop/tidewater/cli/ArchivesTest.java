@@ -116,7 +116,7 @@ class ArchivesTest {
         var copy = new FolderStore(folder.resolve("copy"));
         try (var copier =
                 new Archiver(copy, Optional.of(new HttpArchive("http://" + listed)), newClient(), Optional.empty())) {
-            await(() -> !copier.step());
+            copier.catchUp();
         }
         succeeds("space erase 0 --as alice");
         await(() -> textOf(client.nodes().getLast(), 0).isEmpty());

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** An archive's objects, by name. Nothing that it gives is to be believed unchecked. Failures are {@link UncheckedIOException}s. */
 public interface ArchiveReader {
-    /** Of an object that is read whole. */
+    /** Of an object that is read whole from a stranger. */
     int MAX_WHOLE_BYTES = 8 << 20;
 
     /** More than this is not read over a network at once. */

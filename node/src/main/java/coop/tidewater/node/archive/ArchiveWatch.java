@@ -61,7 +61,8 @@ public final class ArchiveWatch implements AutoCloseable {
         GaugeWithCallback.builder()
                 .name("commons_archives_failing")
                 .help("How many archives do not give what they have attested to. The log names them")
-                .callback(report -> report.call((double) doubts.values().stream().filter(Doubt::isAlarming).count()))
+                .callback(report -> report.call((double)
+                        doubts.values().stream().filter(Doubt::isAlarming).count()))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("commons_archives_stalled")

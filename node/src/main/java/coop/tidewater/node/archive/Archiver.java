@@ -1,14 +1,12 @@
 package coop.tidewater.node.archive;
 
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.client.Reading;
-
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Reading;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Segment;
@@ -17,10 +15,10 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Erasures;
+import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.time.Duration;
@@ -93,9 +91,7 @@ public final class Archiver implements AutoCloseable {
 
     public Archiver start() {
         repeat("archive-follower", () -> step() ? Duration.ZERO : POLL_PERIOD);
-        repeat(
-                "archive-bookkeeper",
-                () -> bookkeeper.step(savedHeight, archives.waived().height()) ? Duration.ZERO : POLL_PERIOD);
+        repeat("archive-bookkeeper", () -> keepBooks() ? Duration.ZERO : POLL_PERIOD);
         repeat("archive-scrubber", () -> {
             scrub(SCRUB_REST_FACTOR);
             return attester.map(Attester::period).orElse(ATTESTATION_PERIOD);
@@ -134,13 +130,31 @@ public final class Archiver implements AutoCloseable {
         }));
     }
 
+    /** In place of {@link #start}: stores all that the network has now, on the caller's thread. */
+    public void catchUp() {
+        boolean isMoreWaiting;
+        do {
+            isMoreWaiting = step() || keepBooks();
+        } while (isMoreWaiting);
+    }
+
+    private boolean keepBooks() {
+        return bookkeeper.step(savedHeight, archives.waived().height());
+    }
+
     /** Does a few seconds' work at most, and says whether more is waiting. */
-    public boolean step() {
+    private boolean step() {
         // This read turns from a node whose answer is old, so no liar can hold the archive back.
         Reading<Governance> newest = client.readNewest(new Query.OfGovernance()).join();
         archives = newest.value().orElseThrow().archives();
         long height = newest.block().height();
-        long pages = client.answer(new Query.OfErasures(0)).join().proof().summary().posts().count() / Post.PER_PAGE;
+        long pages = client.answer(new Query.OfErasures(0))
+                        .join()
+                        .proof()
+                        .summary()
+                        .posts()
+                        .count()
+                / Post.PER_PAGE;
         Reach before = held;
         try {
             for (int i = 0; i < FETCHES_PER_STEP && nextHeight() <= height && !isClosed; i++) {

@@ -84,6 +84,6 @@ public record FolderStore(Path folder) implements ArchiveStore {
 
     private UncheckedIOException failure(String verb, String name, IOException cause) {
         String why = "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage();
- return new UncheckedIOException(why, new IOException(why, cause));
+        return new UncheckedIOException(why, new IOException(why, cause));
     }
 }

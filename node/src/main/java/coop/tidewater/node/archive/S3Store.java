@@ -102,7 +102,7 @@ public final class S3Store implements ArchiveStore {
             return request.get();
         } catch (SdkException e) {
             String why = "cannot " + verb + " s3://" + bucket + "/" + prefix + name + ": " + e.getMessage();
- throw new UncheckedIOException(why, new IOException(why, e));
+            throw new UncheckedIOException(why, new IOException(why, e));
         }
     }
 }

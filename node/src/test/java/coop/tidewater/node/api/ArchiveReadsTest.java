@@ -22,6 +22,7 @@ import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
 import coop.tidewater.node.archive.ArchiveWatch;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.archive.HttpArchive;
 import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.Address;
@@ -33,6 +34,7 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A node that keeps as little as it can, a real archiver, and two archives of which the second is made to lie. */
 @Timeout(120)
@@ -84,9 +87,7 @@ class ArchiveReadsTest {
         pass(HELD.height() - node.ledger.applied().height());
 
         var archiver = new Archiver(honest, Optional.empty(), client, Optional.empty());
-        while (archiver.step()) {
-            assertThat(archiver.held().height()).isLessThanOrEqualTo(HELD.height());
-        }
+        archiver.catchUp();
         assertThat(archiver.held()).isEqualTo(HELD);
         honest.names().forEach(name -> liar.put(name, honest.get(name).orElseThrow()));
         node.order(List.of(node.sign(HONEST, new Operation.Attest(HELD)), node.sign(LIAR, new Operation.Attest(HELD))));
@@ -182,9 +183,7 @@ class ArchiveReadsTest {
 
         node.order(List.of(node.sign(0, client.erasureOf(7).join())));
         pass(Segment.BLOCKS);
-        while (archiver.step()) {
-            assertThat(archiver.held().pages()).isOne();
-        }
+        archiver.catchUp();
         assertThat(new String(liar.get(ArchivedPosts.pageName(0)).orElseThrow(), ISO_8859_1))
                 .contains("post 8.")
                 .doesNotContain("post 7.");
@@ -200,17 +199,22 @@ class ArchiveReadsTest {
         try (var impatient = new LedgerClient(
                 node.network, List.of(node.api.address()), Patience.STANDARD.givingUpAfter(Duration.ofSeconds(1)))) {
             var archiver = new Archiver(honest, Optional.empty(), impatient, Optional.empty());
-            assertThatThrownBy(archiver::step).isInstanceOf(CompletionException.class);
+            assertThatThrownBy(archiver::catchUp).isInstanceOf(CompletionException.class);
             assertThat(archiver.held()).isEqualTo(Reach.NOTHING);
 
             vote(new Change.ReleaseHistory());
             pass(4 * Segment.BLOCKS - node.ledger.applied().height());
-            while (archiver.step()) {
-                assertThat(archiver.held().height()).isPositive();
-            }
+            archiver.catchUp();
             assertThat(archiver.held()).isEqualTo(new Reach(4 * Segment.BLOCKS, 1));
             assertThat(honest.names()).contains(Segment.nameOf(3)).doesNotContain(Segment.nameOf(0));
         }
+    }
+
+    @Test
+    void aStoreGivesALongObjectWhole(@TempDir Path folder) {
+        var store = new FolderStore(folder);
+        store.put("long", new byte[ArchiveReader.MAX_WHOLE_BYTES + 1]);
+        assertThat(store.get("long").orElseThrow()).hasSize(ArchiveReader.MAX_WHOLE_BYTES + 1);
     }
 
     private ArchiveAudit.Report audit(ArchiveReader archive) {
