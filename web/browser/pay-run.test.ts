@@ -1,8 +1,9 @@
 /** A pay run by the library, as its payee and the command see it. */
-import { writeFileSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { PaymentRun, payRun, queries } from "../src/index.ts";
-import { test } from "./network.ts";
+import { type Network, test } from "./network.ts";
 import { Person } from "./person.ts";
 
 const [BOB, CAROL] = [1n, 2n];
@@ -32,7 +33,28 @@ test("two treasurers pay a run once, and a payee has a receipt for their own row
 
   const bob = await Person.arrive(browser, network, { key: "bob" });
   await expect(bob.statement).toHaveText([/From 0-98.*wages, May.*\+70/]);
-  const receipt = await bob.download(/Download receipt/);
+  await expectTheCommandsFiles(bob, network);
+  const receipt = await bob.download(/Download receipt/, "last");
   await expect(await bob.check(receipt)).toContainText(/Valid: this was done.*Pay 70 credits to 1-95, in the run/);
   expect(await network.commons("verify", receipt)).toContain("as row 601 of the run");
 });
+
+/** The page and the command write the same files, but for the moment at which they end. */
+async function expectTheCommandsFiles(bob: Person, network: Network): Promise<void> {
+  await network.commons("pay", "bob", "3", "--as", "steward", "--reference", '=1+1, "<b>" & ü');
+  await expect(bob.statement).toHaveCount(2);
+  await bob.unfold("Any period, and files");
+  await bob.submit({ "First day": "2020-01-01", "Last day": "2999-12-31" }, "Show this period");
+  await expect(bob.page.getByTestId("balances")).toContainText(/opens with 1,000 credits.*closes with 1,073 credits/);
+  const withoutEnd = (text: string) => text.replace(/^,.*closing|<(DTSERVER|DTEND|DTASOF)>\d+/gm, "").trim();
+  for (const format of ["csv", "ofx"]) {
+    const saved = await bob.download(`Save as ${format.toUpperCase()}`);
+    const shown = await network.commons("statement", "bob", "--from", "2020-01-01", "--format", format);
+    expect(withoutEnd(readFileSync(saved, "utf8"))).toBe(withoutEnd(shown));
+    if (format !== "ofx") continue;
+    const { stdout, stderr } = spawnSync("ofxdump", [saved], { encoding: "utf8" });
+    expect(stderr).not.toMatch(/ERROR/);
+    expect(stdout).toMatch(/Total money amount: 3\.00.*Total money amount: 70\.00.*Ledger balance: 1073\.00/s);
+  }
+  await bob.press("Back to the newest");
+}

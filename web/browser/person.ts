@@ -126,9 +126,9 @@ export class Person {
     await this.submit({ "Its name or number": String(number) }, "Look");
   }
 
-  async download(button: string | RegExp): Promise<string> {
+  async download(button: string | RegExp, which: "first" | "last" = "first"): Promise<string> {
     const started = this.page.waitForEvent("download");
-    await this.page.getByRole("button", { name: button }).first().click();
+    await this.page.getByRole("button", { name: button })[which]().click();
     const file = await started;
     const path = test.info().outputPath(file.suggestedFilename());
     await file.saveAs(path);

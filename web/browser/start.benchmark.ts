@@ -34,8 +34,6 @@ class StandIn {
       const body = concat(...this.#rosterFrames.slice(Number(searchParams.get("rosters"))), this.#answer);
       this.reads.push(body.length);
       response.end(body);
-    } else if (pathname.startsWith("/v1/")) {
-      response.end(JSON.stringify({ entries: [], rest: Number(searchParams.get("after")) }));
     } else if (!existsSync(file)) {
       response.writeHead(404).end();
     } else {

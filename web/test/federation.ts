@@ -135,7 +135,9 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
     },
   };
   return {
-    accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) => Account.encode({ ...account, balance })),
+    accounts: [10n, 20n, 2n ** 60n + 1n].map((balance) =>
+      Account.encode({ ...account, balance, lines: balance === 10n ? NO_LINES : account.lines }),
+    ),
     spaces: [
       Space.encode({
         name: "Garden",

@@ -36,12 +36,15 @@ export function Statement({ session }: { session: Session }) {
       ) : (
         <>
           <Newest session={session} />
-          <Form button="Show this period" quiet onSubmit={choose}>
-            <div class="pair">
-              <Field label="First day" name="from" initial={`${today.slice(0, 8)}01`} hint="Days are in UTC." />
-              <Field label="Last day" name="to" initial={today} />
-            </div>
-          </Form>
+          <details>
+            <summary>Any period, and files</summary>
+            <Form button="Show this period" quiet onSubmit={choose}>
+              <div class="pair">
+                <Field label="First day" name="from" initial={`${today.slice(0, 8)}01`} hint="Days are in UTC." />
+                <Field label="Last day" name="to" initial={today} />
+              </div>
+            </Form>
+          </details>
         </>
       )}
       <small>It has been checked that these are all the payments: no node can leave one out, or change one.</small>

@@ -1,5 +1,7 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.ledger.store.Store;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,9 +113,20 @@ final class ScriptedNode implements Host, AutoCloseable {
     private ScriptedNode(
             int members, Optional<NodeConfig.Tls> tls, ApiBudget budget, Cadence cadence, long historyBytes)
             throws IOException {
+        this(members, tls, budget, cadence, historyBytes, new MemoryStore(), Runnable::run);
+    }
+
+    ScriptedNode(
+            int members,
+            Optional<NodeConfig.Tls> tls,
+            ApiBudget budget,
+            Cadence cadence,
+            long historyBytes,
+            Store store,
+            Executor diskThread)
+            throws IOException {
         this.signatures = pool;
         this.members = members;
-        var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, timeMillis)) {
             IntStream.range(0, members).forEach(_ -> founding.addAccount(Account.member(KEY.publicKey(), 0, BALANCE)));
             founding.grant(0, founding.addSpace("square", true), Role.ADMIN);
@@ -124,7 +137,7 @@ final class ScriptedNode implements Host, AutoCloseable {
             ledger = Ledger.open(
                     founding.finish("test", roster, Genesis.Discipline.STANDARD),
                     store,
-                    Runnable::run,
+                    diskThread,
                     cadence,
                     historyBytes);
         }
