@@ -18,6 +18,7 @@ import {
   supermajority,
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
+import { NO_LINES } from "../src/lines.ts";
 import { type ArrayName, type StateProof, type Summary, stateRoot } from "../src/queries.ts";
 import { Coop } from "../src/quotas.ts";
 import { Payment, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";

@@ -7,7 +7,15 @@ import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineArchive;
 import coop.tidewater.ledger.lines.LineAudit;
+import coop.tidewater.ledger.lines.SortedGroups;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.UnprovedException;
@@ -17,11 +25,13 @@ import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An archive that has only the blocks, against the naive state's lines. Three volumes make one of the next level. */
@@ -201,6 +211,39 @@ class LineArchiveTest {
         assertThatThrownBy(this::audit).isInstanceOfAny(UnprovedException.class, MalformedException.class);
         assertThatThrownBy(() -> new ArchivedLines(store).spotCheck(first, new Random(1)))
                 .isInstanceOf(UnprovedException.class);
+    }
+
+    @Test
+    void aVolumeMayBeLongerThanWhatIsReadAtOnce() {
+        var run = new PaymentRun("x".repeat(100), Collections.nCopies(40_000, new Operation.Transfer(2, 1)));
+        List<BlockBody.Entry> entries = IntStream.range(0, run.id().batches())
+                .mapToObj(batch -> new BlockBody.Entry(HISTORY.town.action(1, run.batch(batch)), Outcome.DONE))
+                .toList();
+        int positions = 40_000 + entries.size();
+        var header = new BlockHeader(
+                1,
+                0,
+                0,
+                positions,
+                positions,
+                5,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Optional.empty());
+        var block = new Block(
+                Town.certified(new Applied(header, ledger.roster())), new BlockBody(List.of(), entries).bytes());
+
+        open().add(0, List.of(block));
+
+        assertThat(store.names()).anyMatch(name -> name.endsWith("part-1"));
+        new LineAudit(store).check(block);
+        SortedGroups volume = new ArchivedLines(store).volumeAt(1).orElseThrow();
+        assertThat(volume.positionOf(1, entries.getLast().action().number()))
+                .hasValue(positions - 40_000 % RunId.BATCH_ROWS);
+        assertThat(volume.reaching(2, positions)).isPresent();
     }
 
     @Test

@@ -1,14 +1,15 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Writes a volume's objects, and last a list of their hashes, by which the archive finds out later that one is lost or damaged. */
@@ -47,8 +48,20 @@ final class VolumeObjects {
     boolean areIntact() {
         List<Listed> objects = listed();
         return !objects.isEmpty()
-                && objects.stream()
-                        .allMatch(object -> store.get(object.name).map(Hash::of).equals(Optional.of(object.hash)));
+                && objects.stream().allMatch(object -> hashOf(object.name).equals(object.hash));
+    }
+
+    /** A part, or the proofs, may be longer than what is read at once. */
+    private Hash hashOf(String name) {
+        MessageDigest digest = Hash.newDigest();
+        int most = ArchiveReader.MAX_WHOLE_BYTES;
+        for (long offset = 0; ; offset += most) {
+            byte[] piece = store.range(name, offset, most).orElse(new byte[0]);
+            digest.update(piece);
+            if (piece.length < most) {
+                return Hash.fromBytes(digest.digest());
+            }
+        }
     }
 
     void delete() {

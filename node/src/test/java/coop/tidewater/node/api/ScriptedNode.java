@@ -1,7 +1,5 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.ledger.store.Store;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;

@@ -1,40 +1,40 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.node.config.Address;
-import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.node.archive.ArchiveServer;
-import java.util.ArrayList;
-import java.io.BufferedReader;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Statement;
 import coop.tidewater.ledger.Cadence;
-import coop.tidewater.protocol.state.Change;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.lines.LineArchive;
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.node.archive.ArchiveServer;
 import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.statement.LineChain;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.util.stream.IntStream;
-import coop.tidewater.client.LedgerClient;
-import coop.tidewater.ledger.lines.LineArchive;
-import coop.tidewater.protocol.statement.LineChain;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
-import java.nio.file.Path;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.state.Reach;
-import coop.tidewater.ledger.store.RocksStore;
-import java.util.concurrent.ScheduledExecutorService;
-import coop.tidewater.ledger.archive.Segment;
-import coop.tidewater.protocol.crypto.Signature;
 import java.util.SplittableRandom;
-import coop.tidewater.client.Statement;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Statements and feeds from one node with a long history. It is a program, not a test:
@@ -81,7 +81,8 @@ final class StatementBenchmark {
                 RocksStore.open(folder.resolve("ledger")),
                 Executors.newSingleThreadExecutor());
         new StatementBenchmark(node, List.of(arguments).subList(2, arguments.length))
-                .run(new FolderStore(folder.resolve("archive")), (int) (1e6 * Double.parseDouble(arguments[1]) / BLOCK_ACTIONS));
+                .run(new FolderStore(folder.resolve("archive")), (int)
+                        (1e6 * Double.parseDouble(arguments[1]) / BLOCK_ACTIONS));
         Runtime.getRuntime().halt(0);
     }
 
@@ -136,8 +137,8 @@ final class StatementBenchmark {
 
     /** The operators list the archive, it attests, and at the next checkpoint the node drops what it holds. */
     private void release(long height) {
-        for (Change change : List.of(
-                new Change.SetArchive(0, "http://127.0.0.1:" + ARCHIVE_PORT), new Change.RequireArchives(1))) {
+        for (Change change :
+                List.of(new Change.SetArchive(0, "http://127.0.0.1:" + ARCHIVE_PORT), new Change.RequireArchives(1))) {
             long proposal = node.ledger.governance().proposalCount();
             node.order(List.of(
                     node.sign(MEMBERS, new Operation.Propose(change)),
@@ -146,7 +147,8 @@ final class StatementBenchmark {
                     node.sign(MEMBERS, new Operation.Enact(proposal, change))));
         }
         node.order(List.of(node.sign(0, new Operation.Attest(new Reach(height, 0)))));
-        IntStream.rangeClosed(0, Cadence.STANDARD.actionsPerCheckpoint() / BLOCK_ACTIONS).forEach(_ -> order(0));
+        IntStream.rangeClosed(0, Cadence.STANDARD.actionsPerCheckpoint() / BLOCK_ACTIONS)
+                .forEach(_ -> order(0));
         node.ledger.sync();
         if (node.ledger.lines().volumeAt(1).isPresent()) {
             throw new IllegalStateException("the node still has its first lines");
@@ -154,7 +156,8 @@ final class StatementBenchmark {
     }
 
     private void measure(String where, Statement.Period middle) throws IOException, InterruptedException {
-        System.out.println("lines " + where + ", at position " + node.ledger.certified().header().position());
+        System.out.println("lines " + where + ", at position "
+                + node.ledger.certified().header().position());
         try (var client = new LedgerClient(node.network, List.of(node.api.address()))) {
             for (int run = 0; run < 3; run++) {
                 time("a member", () -> Statement.of(client, MEMBER, Statement.Period.ALL));
@@ -184,8 +187,13 @@ final class StatementBenchmark {
         long bytes = 0;
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
         try (var feed = new BufferedReader(new InputStreamReader(
-                URI.create(url() + "/v1/feed?after=" + position + filter).toURL().openStream(), UTF_8))) {
-            for (String line; System.nanoTime() < endNanos && (line = feed.readLine()) != null; bytes += line.length()) {
+                URI.create(url() + "/v1/feed?after=" + position + filter)
+                        .toURL()
+                        .openStream(),
+                UTF_8))) {
+            for (String line;
+                    System.nanoTime() < endNanos && (line = feed.readLine()) != null;
+                    bytes += line.length()) {
                 position = line.startsWith("id: ") ? Long.parseLong(line.substring(4)) : position;
                 entries += line.contains("\"path\"") ? 1 : 0;
             }
