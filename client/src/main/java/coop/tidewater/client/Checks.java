@@ -31,7 +31,7 @@ public final class Checks {
         return receipt(action.id(), response);
     }
 
-    static Receipt receipt(Hash actionId, Response response) {
+    public static Receipt receipt(Hash actionId, Response response) {
         Receipt receipt = expect(Response.Receipted.class, response).receipt();
         check(receipt.actionId().equals(actionId), "the receipt is another action's");
         check(receipt.inclusion().isIn(receipt.block().header()), "the receipt's path does not lead to its block");

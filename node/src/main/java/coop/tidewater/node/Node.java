@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
     private final Clock clock;
     private final ReplicaLoop loop;
     private final Host host;
+    private final CompletableFuture<Mesh> links = new CompletableFuture<>();
     /** The newest first, which is the order of closing. */
     private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
 
@@ -66,7 +68,12 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.clock = tap.clock(new SystemClock(config.clockOffsetMillis()));
         this.loop = new ReplicaLoop(threads, clock, tap);
-        this.host = tap.host(new ReplicaHost(config.id(), config.otherNodes(), loop, threads));
+        this.host = tap.host(new ReplicaHost(
+                config.id(),
+                config.otherNodes(),
+                loop,
+                threads,
+                (peer, message) -> links.join().relay(peer, message)));
     }
 
     /**
@@ -90,11 +97,14 @@ public final class Node implements AutoCloseable {
 
     private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored) throws IOException {
         Hash network = genesis.hash();
+        var stopwatch = new Stopwatch();
+        stopwatch.lap("Java");
         Warmup warmup = Warmup.begin();
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
         Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
         keep(recovery.disk());
+        stopwatch.lap("event log");
         Ledger ledger = keep(Recovery.openLedger(config, genesis, data));
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
@@ -103,6 +113,7 @@ public final class Node implements AutoCloseable {
         if (!versions.admits(roster)) {
             throw new SetupException(threads.haltReason().orElseThrow());
         }
+        stopwatch.lap("ledger");
         warmup.await();
 
         var registry = new PrometheusRegistry();
@@ -114,12 +125,18 @@ public final class Node implements AutoCloseable {
         // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
         Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, seat -> addressOf(seat, ledger), loop));
+        links.complete(mesh);
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),
                 mesh.traffic().sentBytes::sum,
                 () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
         ApiServer api =
                 keep(ApiServer.start(config.api().resolve(), config.tls(), budget, ledger, host, intake, registry));
+        mesh.relayTo((peer, message, handled) -> {
+            int bytes = message.length;
+            loop.post(replica -> replica.receivedBesides(bytes));
+            api.fromPeer(peer, message, handled);
+        });
 
         var log = new LogWriter(
                 recovery.log(),
@@ -135,7 +152,17 @@ public final class Node implements AutoCloseable {
         var notary = new KeySigner(keys, lastSigned.firstEpoch());
         notary.enter(roster);
         var effects = new RealEffects(
-                mesh, ledger, threads.start("donor"), log, signatures, applier, notary, loop, versions, threads);
+                mesh,
+                ledger,
+                threads.start("donor"),
+                log,
+                signatures,
+                applier,
+                notary,
+                loop,
+                versions,
+                stopwatch,
+                threads);
         threads.onHalt(reason -> halted(reason, mesh, data));
 
         long seed = new SecureRandom().nextLong();
@@ -156,7 +183,9 @@ public final class Node implements AutoCloseable {
                         config.replayLimit())
                 .withMempool(budget.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
+        stopwatch.lap("libraries");
         var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
+        stopwatch.lap("graph");
         var metrics = new Metrics(registry);
         metrics.watchHealth(host, ledger, config.dataFolder());
         metrics.watch(effects, replica.counters(), ledger);
@@ -164,6 +193,8 @@ public final class Node implements AutoCloseable {
         keep(new ArchiveWatch(ledger, HttpArchive::new, new SecureRandom()).start(registry));
         mesh.start();
         loop.start(replica, mesh::flush);
+        stopwatch.lap("links");
+        stopwatch.report();
     }
 
     private static String addressOf(Seat seat, Ledger ledger) {

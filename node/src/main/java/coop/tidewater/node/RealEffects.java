@@ -33,6 +33,7 @@ record RealEffects(
         KeySigner notary,
         ReplicaLoop loop,
         VersionGate versions,
+        Stopwatch stopwatch,
         Threads threads)
         implements Effects {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
@@ -57,7 +58,11 @@ record RealEffects(
 
     @Override
     public void log(Event event) {
-        log.append(event, notary.hasJustSigned(event));
+        boolean isOwn = notary.hasJustSigned(event);
+        if (isOwn) {
+            stopwatch.signed(event);
+        }
+        log.append(event, isOwn);
     }
 
     @Override
@@ -121,6 +126,11 @@ record RealEffects(
             notary.enter(roster);
             mesh.follow(roster);
         }
+    }
+
+    @Override
+    public void startAgain(String reason) {
+        threads.fail(new StrandedException(reason));
     }
 
     @Override

@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** The replica as the API sees it, from other threads. */
-record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads threads) implements Host {
+record ReplicaHost(
+        int id, List<String> otherNodes, ReplicaLoop loop, Threads threads, BiConsumer<Integer, byte[]> links)
+        implements Host {
     @Override
     public NodeStatus status() {
         Optional<String> halt = threads.haltReason();
@@ -35,6 +37,18 @@ record ReplicaHost(int id, List<String> otherNodes, ReplicaLoop loop, Threads th
     @Override
     public AdmissionPolicy admission() {
         return loop.admission();
+    }
+
+    @Override
+    public List<Integer> relays() {
+        return threads.isStopped()
+                ? List.of()
+                : loop.progress().map(Progress::relays).orElse(List.of());
+    }
+
+    @Override
+    public void tell(int peer, byte[] message) {
+        links.accept(peer, message);
     }
 
     @Override

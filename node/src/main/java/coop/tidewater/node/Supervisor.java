@@ -73,6 +73,10 @@ final class Supervisor implements AutoCloseable {
     }
 
     private void repair(Throwable failure) {
+        if (failure instanceof StrandedException) {
+            restartAfter(_ -> "the event log has what it needs");
+            return;
+        }
         boolean isDamage = isDamage(failure);
         if (repairsInARow >= MAX_REPAIRS_IN_A_ROW || !(isDamage || failure instanceof DivergenceException)) {
             return;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -93,6 +94,35 @@ class RecoveryTest {
         assertThatThrownBy(() -> network.client(3).submit(missed).join()).hasMessageContaining("skipped the blocks");
 
         awaitReady(3);
+        network.kill(0);
+        payThrough(3);
+    }
+
+    @Test
+    void aNodeThatIsGivenNoBlocksVotesAndServesItsMembersThroughItsPeers() throws Exception {
+        network.start(0, 1, 2, 3);
+        payThrough(3);
+        network.kill(3);
+        payFor(Rules.MAX_STANDARD_DEPTH);
+        long missedPosition = position;
+        var isStarved = new AtomicBoolean(true);
+        startInProcess(3, altering("send", arguments -> {
+            if (arguments[1] instanceof Message.Request && isStarved.get()) {
+                arguments[1] = new Message.Echo(0);
+            }
+        }));
+
+        Action payment = network.nextPayment();
+        pay(3, payment);
+        assertHoldsEverything(3);
+        assertThat(network.insist(3, node -> node.receipt(payment.id())).join().position())
+                .isEqualTo(position);
+        while (count(3, "starts_ahead") == 0) {
+            payThrough(3);
+        }
+        assertThat(network.client(3).status().join().position()).isLessThan(missedPosition);
+
+        isStarved.set(false);
         network.kill(0);
         payThrough(3);
     }

@@ -67,6 +67,9 @@ public interface Effects {
     /** The network certified another block than this node made. It must stop answering, and keep the evidence. */
     void diverged(BlockHeader own, CertifiedHeader certified);
 
+    /** The node must stop, and start again from its disk. */
+    void startAgain(String reason);
+
     /** Going on could give a wrong answer. The node must stop answering and say why. */
     void halt(String reason);
 }

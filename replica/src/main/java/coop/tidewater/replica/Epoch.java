@@ -37,6 +37,7 @@ import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.sync.BlockSync;
+import coop.tidewater.replica.sync.VoteFirst;
 import coop.tidewater.replica.verify.Vouching;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
@@ -54,6 +55,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     final Vouching vouching;
     final ForkDetector forks;
     final DoubleSignGuard guard;
+    final VoteFirst voteFirst;
 
     private final int self;
     private final Pacer pacer;
@@ -106,7 +108,19 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         tips = new Tips(roster, pace, graph, peers.reputation(), clock);
         buffer = new EventBuffer(
                 roster, pace, graph, tips, slowdown, peers, sendQueue, signatures, clock, counters, this);
-        gossip = new Gossip(roster, graph, tips, certifier, peers, sendQueue, clock, counters, guard::signedRound);
+        voteFirst = new VoteFirst(
+                certifier, graph, peers, () -> certifier.isSeated() && guard.mayBeCountedOn(), settings.mempoolBytes());
+        gossip = new Gossip(
+                roster,
+                graph,
+                tips,
+                certifier,
+                peers,
+                sendQueue,
+                clock,
+                counters,
+                guard::signedRound,
+                voteFirst::isWilling);
         vouching = new Vouching(roster, pace, graph, tips, certifier, peers, effects, clock, counters);
         forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
         pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, sendQueue.link(), clock);
@@ -140,7 +154,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     void receive(int peer, CompactEvent event) {
-        if (event.epoch() == roster.epoch() && !certifier.isSuspended()) {
+        if (event.epoch() == roster.epoch() && (voteFirst.isOn() || !certifier.isSuspended())) {
+            voteFirst.heard(event);
             if (event.ref().creator() == roster.creatorOf(peer)) {
                 gossip.heardFrom(event.ref().creator());
                 peers.get(peer).pushed(clock.nowMillis());
@@ -245,10 +260,15 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     }
 
     void sweep(BlockSync blockSync) {
+        voteFirst.sweep();
+        if (voteFirst.isStranded()) {
+            effects.startAgain(
+                    "its peers have lost blocks that it had skipped, and it may be needed to make them again");
+        }
         forks.takeDue(mempool.forwarded()::add);
         pacer.sweep(peers.medianRoundTripMillis());
         vouching.countWaiting();
-        buffer.sweep(blockSync.isNear());
+        buffer.sweep(mayPull(blockSync));
         gossip.sweep();
     }
 
@@ -259,17 +279,22 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         var view = new Mempool.View(
                 roster,
                 round,
-                certifier.certifiedRound(),
+                certifier.ledgerRound(),
                 this::lagMillis,
                 round == certifier.certifiedRound() || blockSync.lagBlocks() > CURRENT_LAG_BLOCKS,
-                isCreating() && blockSync.isCurrent(),
+                isCreating() && (blockSync.isCurrent() || voteFirst.isOn()),
                 this::isLively);
         // First, since the next event's payload is chosen by this view, and the last one may be of another epoch.
         long forwardMillis = mempool.tick(view);
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
         handOverOrdered();
         return Math.min(
-                Math.min(next, forwardMillis), Math.min(gossip.sendInventory(), buffer.tick(blockSync.isNear())));
+                Math.min(next, forwardMillis), Math.min(gossip.sendInventory(), buffer.tick(mayPull(blockSync))));
+    }
+
+    /** Whether peers still hold the rounds above the floor. */
+    private boolean mayPull(BlockSync blockSync) {
+        return voteFirst.isOn() || blockSync.isNear();
     }
 
     private void raiseFloor() {

@@ -86,6 +86,7 @@ public final class Replica {
     private Epoch epoch;
     private boolean diskIsOriginal;
     private boolean wasCurrent;
+    private boolean wasWilling;
     private long sweepMillis;
 
     /** Replays the event log, so effects begin at once. */
@@ -186,8 +187,8 @@ public final class Replica {
             return;
         }
         sendQueue.send(peer, new Message.Echo(status.token()));
+        peers.get(peer).claims(status.epoch(), status.votesFirst());
         peers.claims(peer, status.certifiedHeight(), certifier.certified().height());
-        peers.get(peer).claimsEpoch(status.epoch());
         epoch.receive(peer, status);
         if (certifier.backlogMillis() > SLOW_MILLIS) {
             certifier.resendShares(peer);
@@ -231,6 +232,11 @@ public final class Replica {
     /** The processor has been this busy, from 0 to 1, for this long. A node that never says so keeps its full pace. */
     public void wasBusy(double share, long forMillis) {
         tempo.wasBusy(share, forMillis);
+    }
+
+    /** These bytes have come over the link for another part of the node. */
+    public void receivedBesides(long bytes) {
+        downloader.yieldTo(bytes);
     }
 
     /** Answers {@link Effects#check}. */
@@ -284,11 +290,12 @@ public final class Replica {
             blockSync.sweep();
             epoch.sweep(blockSync);
         }
-        if (blockSync.isCurrent() && !wasCurrent) {
-            // Peers that have stopped pushing to this node start again when they hear how close it is.
+        if ((blockSync.isCurrent() && !wasCurrent) || (wasWilling && !epoch.voteFirst.isWilling())) {
+            // Peers go by this, in pushing their events to this node or not.
             peers.seated().forEach(peer -> epoch.gossip.sendStatus(peer.id));
         }
         wasCurrent = blockSync.isCurrent();
+        wasWilling = epoch.voteFirst.isWilling();
         // Blocks have the first pick of the link.
         blockSync.tick();
         chunks.tick();
@@ -363,6 +370,10 @@ public final class Replica {
                 .or(() -> epoch.isSeated() ? blockSync.waitingFor() : Optional.of("a seat in the roster"))
                 .or(epoch.guard::waitingFor)
                 .or(() -> amounts.map("older posts"::concat));
+        // Behind a congested link a peer's answers would come no sooner than the blocks do.
+        boolean mayRelay = epoch.isSeated()
+                && epoch.guard.mayBeCountedOn()
+                && !sendQueue.link().isCongested();
         return new Progress(
                 epoch.roster.epoch(),
                 epoch.graph.highestRound(),
@@ -376,6 +387,7 @@ public final class Replica {
                 epoch.isSeated(),
                 isCurrent(),
                 sendQueue.link().isCongested() && peers.reachSupermajority(),
+                mayRelay ? blockSync.currentPeersIfLagging() : List.of(),
                 waitingFor);
     }
 

@@ -121,6 +121,7 @@ public final class Flooder implements Middleman {
                 round,
                 tips,
                 Optional.of(any(seen).signedHeader()),
+                true,
                 0);
     }
 

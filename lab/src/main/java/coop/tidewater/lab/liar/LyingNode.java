@@ -163,6 +163,11 @@ public final class LyingNode implements Tap, Insider {
             }
 
             @Override
+            public void tell(int peer, byte[] message) {
+                real.tell(peer, message);
+            }
+
+            @Override
             public void settle(List<Item> actions) {
                 real.settle(actions);
             }

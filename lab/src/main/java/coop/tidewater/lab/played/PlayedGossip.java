@@ -82,6 +82,7 @@ final class PlayedGossip {
                 graph.highestRound(),
                 graph.tipsAt(node),
                 graph.tipOf(PlayedNodes.REAL_NODE).map(Event::signedHeader),
+                false,
                 0));
     }
 

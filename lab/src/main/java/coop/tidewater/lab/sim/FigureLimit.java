@@ -22,6 +22,7 @@ record FigureLimit(String figure, boolean isUpper, double bound) {
             Map.entry("bytes-per-action-byte", "/wire_bytes_in_per_action_byte/median"),
             Map.entry("cores", "/node_cores/max"),
             Map.entry("events-held", "/max_events_held"),
+            Map.entry("seconds-to-vote", "/comebacks/voting/seconds/max"),
             Map.entry("seconds-to-sign", "/comebacks/signing/seconds/max"));
 
     FigureLimit {

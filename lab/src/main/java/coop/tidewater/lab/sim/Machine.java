@@ -137,6 +137,15 @@ final class Machine implements Clock {
         }
     }
 
+    /** At the node's own wish, as a real one's supervisor does. A twin is a liar, and is left as it is. */
+    void startAgain() {
+        if (reasonsToBeDown == 0) {
+            pastCounts.add("starts_when_stranded", 1);
+            stop(false);
+            start();
+        }
+    }
+
     void restartAs(Seat newSeat) {
         stop(false);
         rekey(newSeat);

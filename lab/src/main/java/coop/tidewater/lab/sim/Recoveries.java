@@ -20,14 +20,20 @@ final class Recoveries {
     private final World world;
     private final Map<Integer, Reading> healed = new TreeMap<>();
 
+    /** Making events that keep up, whatever its ledger has. */
+    private final Map<Integer, Reading> voting = new TreeMap<>();
+
     /** Within a block of the others. */
     private final Map<Integer, Reading> serving = new TreeMap<>();
 
-    /** Making events that keep up, and so no longer among the faulty. */
+    /** Both, and so no longer among the faulty. */
     private final Map<Integer, Reading> signing = new TreeMap<>();
 
     /** With the older posts too. */
     private final Map<Integer, Reading> whole = new TreeMap<>();
+
+    /** A node that has just woken does not know yet that it is behind. */
+    private long healedHeight = -1;
 
     Recoveries(World world) {
         this.world = world;
@@ -38,6 +44,12 @@ final class Recoveries {
         if (healedMicros == 0 || nowMicros < healedMicros) {
             return;
         }
+        if (healedHeight < 0) {
+            healedHeight = world.honestMachines().stream()
+                    .mapToLong(machine -> machine.ledger().certified().height())
+                    .max()
+                    .orElse(0);
+        }
         for (Machine machine : world.honestMachines()) {
             if (!whole.containsKey(machine.id()) && world.plan().isUnderFault(machine.id(), healedMicros - 1)) {
                 note(healed, machine, nowMicros);
@@ -47,7 +59,12 @@ final class Recoveries {
     }
 
     private void look(Machine machine, Progress progress, long nowMicros) {
-        if (progress.isCurrent() && progress.certifiedHeight() >= progress.networkHeight() - 1) {
+        if (world.isSigning(machine)) {
+            note(voting, machine, nowMicros);
+        }
+        if (progress.isCurrent()
+                && progress.certifiedHeight() >= progress.networkHeight() - 1
+                && progress.certifiedHeight() >= healedHeight) {
             note(serving, machine, nowMicros);
             if (world.isSigning(machine)) {
                 note(signing, machine, nowMicros);
@@ -68,6 +85,7 @@ final class Recoveries {
 
     ObjectNode toJson() {
         ObjectNode json = SimJson.object();
+        json.set("voting", toJson(voting));
         json.set("serving", toJson(serving));
         json.set("signing", toJson(signing));
         json.set("holding_everything", toJson(whole));

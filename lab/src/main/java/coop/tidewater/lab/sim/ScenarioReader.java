@@ -167,6 +167,8 @@ final class ScenarioReader {
             case "all" -> Candidates::shuffled;
             case "half" -> among -> among.shuffled().subList(0, among.shuffled().size() / 2);
             case "third" -> among -> among.shuffled().subList(0, tolerated(among));
+            case "fifth" ->
+                among -> among.shuffled().subList(0, among.shuffled().size() / 5);
             case "tenth" ->
                 among ->
                         among.shuffled().subList(0, Math.max(1, among.shuffled().size() / 10));

@@ -19,12 +19,16 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.Submission;
+import coop.tidewater.replica.host.TokenBucket;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -36,7 +40,11 @@ final class SimulatedApi {
      * @param isDevice if so it speaks HTTPS on a connection of its own, and otherwise shares a stream
      * @param disconnected runs in place of an answer if the node's process is gone
      */
-    record Client(Actor actor, int homeNode, boolean isDevice, Runnable disconnected) {}
+    record Client(Actor actor, int homeNode, boolean isDevice, Runnable disconnected, boolean isRelay) {
+        Client(Actor actor, int homeNode, boolean isDevice, Runnable disconnected) {
+            this(actor, homeNode, isDevice, disconnected, false);
+        }
+    }
 
     private record Waiter(Client client, Action action, Optional<Runnable> onTaken, Consumer<ActionStatus> answer) {}
 
@@ -69,6 +77,12 @@ final class SimulatedApi {
     private static final int FULL_HANDSHAKE_BYTES = 2_700;
     private static final int RESUMED_HANDSHAKE_BYTES = 500;
 
+    /** What a real node's {@code Relay} goes by. */
+    private static final double RELAYED_SHARE = 0.2;
+
+    private static final int RELAYED_ANSWER_BYTES = 1_200;
+    private static final int RELAYS_AT_ONCE = 4;
+
     private static final long MAX_READ_WAIT_MICROS = Micros.ofSeconds(2);
 
     /** The API's threads know of the replica only what it has published, and it does so this often. */
@@ -85,6 +99,8 @@ final class SimulatedApi {
     private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
     private final List<Reader> heldReads = new ArrayList<>();
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
+    private final TokenBucket relayedBytes = new TokenBucket();
+    private List<Integer> relays = List.of();
     private boolean isServing;
     private long lookMicros;
 
@@ -114,7 +130,9 @@ final class SimulatedApi {
                 acknowledge(waiter);
                 return;
             }
-            if (answers(waiter) || joins(waiter)) {
+            if (relays(client, action.bytes().length, (peer, asRelay) -> relay(waiter, isRepeat, peer, asRelay))
+                    || answers(waiter)
+                    || joins(waiter)) {
                 return;
             }
             IncomingAction incoming = incoming(action, isRepeat);
@@ -124,6 +142,46 @@ final class SimulatedApi {
                 refuse(waiter);
             }
         });
+    }
+
+    /** As {@code Relay} does, but a peer that fails is not remembered, and its silence is left to the client's own patience. */
+    private boolean relays(Client client, int requestBytes, BiConsumer<Machine, Client> ask) {
+        double perSecond = RELAYED_SHARE * Pace.TARGET_UPLINK_BYTES_PER_SECOND;
+        if (relays.isEmpty()
+                || client.isRelay
+                || !relayedBytes.take(
+                        requestBytes + RELAYED_ANSWER_BYTES, machine.nowMillis(), perSecond, perSecond / 10)) {
+            return false;
+        }
+        int peer = relays.get(machine.random().nextInt(Math.min(RELAYS_AT_ONCE, relays.size())));
+        ask.accept(world.machines().get(peer), new Client(machine.actor(), machine.id(), false, () -> {}, true));
+        return true;
+    }
+
+    private void relay(Waiter waiter, boolean isRepeat, Machine peer, Client asRelay) {
+        acknowledge(waiter);
+        Consumer<ActionStatus> passOn = status -> relayed(RECEIPT_BYTES, () -> {
+            if (status instanceof ActionStatus.Receipted) {
+                reply(waiter.client, RECEIPT_BYTES, () -> waiter.answer.accept(status));
+            } else {
+                refuse(waiter);
+            }
+        });
+        intakeThreads.run(
+                0,
+                Costs.ACTION_SIGNATURE,
+                () -> peer.ask(asRelay, api -> api.submit(asRelay, waiter.action, isRepeat, Optional.empty(), passOn)));
+    }
+
+    private void relay(Reader reader, Machine peer, Client asRelay) {
+        Consumer<Optional<Read>> passOn = read -> relayed(
+                READ_ANSWER_BYTES, () -> reply(reader.client, READ_ANSWER_BYTES, () -> reader.answer.accept(read)));
+        peer.ask(asRelay, api -> api.read(asRelay, reader.query, reader.minPosition, passOn));
+    }
+
+    private void relayed(int answerBytes, Runnable passOn) {
+        replicaThread.post(() -> replica.receivedBesides(answerBytes));
+        machine.port().fromClient(answerBytes, () -> apiThread.run(0, Costs.REQUEST, passOn));
     }
 
     /** Operators, who are not of the population, count with the first co-op. */
@@ -205,7 +263,9 @@ final class SimulatedApi {
         receive(client, READ_BYTES, () -> {
             var reader =
                     new Reader(client, query, minPosition, machine.actor().nowMicros() + MAX_READ_WAIT_MICROS, answer);
-            if (!machine.middleman().ignoresClients() && !answersRead(reader)) {
+            if (!machine.middleman().ignoresClients()
+                    && !relays(client, READ_BYTES, (peer, asRelay) -> relay(reader, peer, asRelay))
+                    && !answersRead(reader)) {
                 heldReads.add(reader);
             }
         });
@@ -253,7 +313,9 @@ final class SimulatedApi {
         if (machine.actor().nowMicros() >= lookMicros) {
             lookMicros = machine.actor().nowMicros() + LOOK_MICROS;
             admission = replica.admission();
-            isServing = replica.progress().isCurrent();
+            Progress progress = replica.progress();
+            isServing = progress.isCurrent();
+            relays = progress.relays();
         }
     }
 
@@ -261,7 +323,9 @@ final class SimulatedApi {
         if (machine.middleman().answersClients()) {
             send(
                     client,
-                    client.isDevice ? sizeBytes + DEVICE_ANSWER_BYTES : (int) (sizeBytes * SHARE_LEFT_BY_DELTAS),
+                    client.isDevice
+                            ? sizeBytes + DEVICE_ANSWER_BYTES
+                            : client.isRelay ? sizeBytes : (int) (sizeBytes * SHARE_LEFT_BY_DELTAS),
                     arrival);
         }
     }

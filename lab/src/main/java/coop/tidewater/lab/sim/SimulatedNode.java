@@ -348,6 +348,11 @@ final class SimulatedNode implements Effects, Port.Listener {
     }
 
     @Override
+    public void startAgain(String reason) {
+        processor.later(1, machine::startAgain);
+    }
+
+    @Override
     public void halt(String reason) {
         if (machine.isHonest()) {
             world.monitor().broken(Promise.P6, "node " + machine.id() + " halted: " + reason);

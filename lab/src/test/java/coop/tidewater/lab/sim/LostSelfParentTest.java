@@ -77,6 +77,27 @@ class LostSelfParentTest {
                                     slice,
                                     block -> Optional.of(block)
                                             .filter(_ -> block.header().round() <= lastRound)));
+                } else if (message instanceof Message.Status told) {
+                    // The floor also follows the heights that peers claim. In the first epoch a round's block is one
+                    // higher.
+                    long height = Math.min(told.certifiedHeight(), lastRound + 1);
+                    replica.pass(
+                            peer,
+                            new Message.Status(
+                                    told.epoch(),
+                                    height,
+                                    told.round(),
+                                    told.tips(),
+                                    told.yourNewest(),
+                                    told.votesFirst(),
+                                    told.token()));
+                } else if (message instanceof Message.Share share) {
+                    replica.pass(
+                            peer,
+                            new Message.Share(
+                                    share.height(),
+                                    Math.min(share.certifiedHeight(), lastRound + 1),
+                                    share.signature()));
                 } else if (!(message instanceof CompactEvent || Answers.isTo(Message.AskOffer.class, message))) {
                     replica.pass(peer, message);
                 }

@@ -85,6 +85,16 @@ final class ActionValidator {
         return forgeries * FINE_NANOS;
     }
 
+    /** All that can be checked without the state, before an action is relayed. */
+    boolean isWellSigned(Request request) {
+        try {
+            Action action = Action.of(((Request.Submit) request).action().bytes());
+            return action.isFor(network) && action.verifies(network);
+        } catch (MalformedException notAnAction) {
+            return false;
+        }
+    }
+
     /** Empty if the action is to be ordered. The signature, which costs the most, is checked last. */
     private Optional<Response> answerAtOnce(Action action, IncomingAction incoming) {
         if (!action.isFor(network)) {

@@ -6,6 +6,10 @@ import coop.tidewater.node.Niceness;
 import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.net.Gathering;
+import coop.tidewater.node.net.Mesh;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -41,6 +45,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -102,6 +107,8 @@ public final class ApiServer implements AutoCloseable {
     private final Reads reads;
     private final EpochEdits rosters;
     private final Pages pages;
+    private final Relay relay;
+    private final RelayServer relayServer;
 
     private final ExplorerApi gallery;
     private final FairScheduler readTurns;
@@ -126,6 +133,7 @@ public final class ApiServer implements AutoCloseable {
         var oldBlocks = new OldBlocks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         this.reads = new Reads(ledger, host, heldReads, desk::size, oldBlocks);
         this.rosters = new EpochEdits(ledger);
+        this.relay = new Relay(ledger, host, budget);
         this.pages = new Pages(ledger, host, registry);
         var metrics = new ApiMetrics(registry, desk::size);
 
@@ -141,6 +149,9 @@ public final class ApiServer implements AutoCloseable {
         var archives = new ListedArchives(ledger);
         this.gallery =
                 new ExplorerApi(ledger, host, downloadTurns, new FeedLane(ledger, archives, archiveTurns), metrics);
+        Consumer<List<Ticket>> answerReads =
+                turn -> reads.serve(relay.take(turn, request -> !(request instanceof Request.Submit)));
+        var validator = new ActionValidator(ledger, host, reads, desk);
         this.services = new Caller.Services(
                 host,
                 metrics,
@@ -148,24 +159,25 @@ public final class ApiServer implements AutoCloseable {
                 new ClientUplink(budget, loop, metrics),
                 new FairScheduler(loop),
                 // What is in memory is read on the I/O thread: to wake another would cost more than the read.
-                reads::serve,
+                answerReads,
                 new Lane.Destination(
                         actionTurns,
                         ACTIONS_PER_TURN,
                         actionTurnsAtOnce,
-                        new ActionValidator(ledger, host, reads, desk)::serve),
-                new Lane.Destination(readTurns, READS_PER_TURN, 1, servedBy(reads)),
-                new Lane.Destination(downloadTurns, 1, 1, servedBy(reads)),
-                new Lane.Destination(archiveTurns, 1, 1, servedBy(reads.with(archives))));
+                        turn -> validator.serve(relay.take(turn, validator::isWellSigned))),
+                new Lane.Destination(readTurns, READS_PER_TURN, 1, servedBy(answerReads)),
+                new Lane.Destination(downloadTurns, 1, 1, servedBy(reads::serve)),
+                new Lane.Destination(archiveTurns, 1, 1, servedBy(reads.with(archives)::serve)));
+        this.relayServer = new RelayServer(rosters, loop, services, budget);
         this.listener = listen(address);
         long intervalMillis = REVIEW_INTERVAL.toMillis();
         deskThread.scheduleWithFixedDelay(
                 () -> logFailure(this::review), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
-    private static ToLongFunction<List<Ticket>> servedBy(Reads reads) {
+    private static ToLongFunction<List<Ticket>> servedBy(Consumer<List<Ticket>> reads) {
         return turn -> {
-            reads.serve(turn);
+            reads.accept(turn);
             return 0;
         };
     }
@@ -202,6 +214,30 @@ public final class ApiServer implements AutoCloseable {
         });
     }
 
+    /** Takes what a peer's {@link Host#tell} has sent. It returns at once, and runs {@code handled} later. */
+    public void fromPeer(int peer, byte[] message, Runnable handled) {
+        var in = new Decoder(message);
+        boolean asks = in.octet() == Mesh.RELAYED_REQUESTS;
+        Runnable task = () -> {
+            try {
+                if (asks) {
+                    relayServer.receive(peer, in);
+                } else {
+                    relay.receive(peer, in);
+                }
+            } catch (MalformedException e) {
+                LOG.log(System.Logger.Level.DEBUG, () -> "node " + peer + " relayed nonsense", e);
+            } finally {
+                handled.run();
+            }
+        };
+        try {
+            (asks ? io.next() : readers).execute(task);
+        } catch (RejectedExecutionException e) {
+            // The server has stopped, and the links are about to.
+        }
+    }
+
     private void review() {
         FairScheduler.post(io.next(), () -> {
             services.uplink().review();
@@ -209,6 +245,7 @@ public final class ApiServer implements AutoCloseable {
         });
         desk.review();
         heldReads.review();
+        relay.review();
     }
 
     private void onDeskThread(Runnable task) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * what it has sent beyond that stays in its own socket. All that it holds here is counted by the {@link ConnectionLimiter}.
  * Only the I/O thread uses it, except where a method says otherwise.
  */
-final class Caller extends ChannelInboundHandlerAdapter {
+final class Caller extends ChannelInboundHandlerAdapter implements Asker {
     /** What an idle connection takes, with its TLS session and a read's leftovers. Memory is counted in these steps. */
     static final int CONNECTION_BYTES = 12 << 10;
 
@@ -273,8 +273,8 @@ final class Caller extends ChannelInboundHandlerAdapter {
         requestBytes += change * bytes;
     }
 
-    /** Any thread may call this. */
-    void readAgain(Ticket ticket) {
+    @Override
+    public void readAgain(Ticket ticket) {
         FairScheduler.post(channel.eventLoop(), () -> {
             boolean isDownload =
                     ticket.request() instanceof Request.StateHashAt || ticket.request() instanceof Request.Lookup;
@@ -283,8 +283,8 @@ final class Caller extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Any thread may call this. */
-    void readFromArchives(Ticket ticket) {
+    @Override
+    public void readFromArchives(Ticket ticket) {
         FairScheduler.post(channel.eventLoop(), () -> {
             archived.add(ticket);
             update();
@@ -293,20 +293,20 @@ final class Caller extends ChannelInboundHandlerAdapter {
 
     // Answers
 
-    /** Any thread may call this. */
-    void answer(Ticket ticket, Response response) {
+    @Override
+    public void answer(Ticket ticket, Response response) {
         post(new Answered(ticket, response));
     }
 
-    /** Any thread may call this, before the ticket is answered. */
-    void acknowledge(Ticket ticket) {
+    @Override
+    public void acknowledge(Ticket ticket) {
         if (wantsAcknowledgements) {
             post(new Answered(ticket, null));
         }
     }
 
-    /** An action that it brought has been ordered. Any thread may call this, before it gives the receipt. */
-    void broughtAction(boolean earnsRank) {
+    @Override
+    public void broughtAction(boolean earnsRank) {
         newReceipts.incrementAndGet();
         if (earnsRank) {
             newEarnings.incrementAndGet();
@@ -413,8 +413,8 @@ final class Caller extends ChannelInboundHandlerAdapter {
         update();
     }
 
-    /** Any thread may ask. */
-    boolean isClosed() {
+    @Override
+    public boolean isClosed() {
         return isClosed;
     }
 

@@ -37,6 +37,14 @@ public interface Host {
         return List.of();
     }
 
+    /** Peers that are current, the nearest first, if this node lags and is to relay its clients' requests. */
+    default List<Integer> relays() {
+        return List.of();
+    }
+
+    /** Sends to the peer's {@link ApiServer#fromPeer}, if there is a link. */
+    default void tell(int peer, byte[] message) {}
+
     /** What the client is to be sent, if anything. Only a test's liar has reason to change it. */
     default Optional<Response> release(Response response) {
         return Optional.of(response);

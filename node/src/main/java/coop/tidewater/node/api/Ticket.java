@@ -6,7 +6,7 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 
 /** A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once. */
-record Ticket(Caller caller, long tag, Request request, long arrivalNanos) {
+record Ticket(Asker caller, long tag, Request request, long arrivalNanos) {
     /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
     void acknowledge() {
         caller.acknowledge(this);

@@ -7,6 +7,7 @@
  * Connections   ClientSocket, ApiTls, TlsHandshake, Router, WebSocket, Caller, Lane, Ticket
  * Actions       ActionValidator, PendingActions
  * Reads         Reads, HeldReads, OldBlocks, EpochEdits, Pages, PageBundle
+ * While behind  Relay, RelayServer, Asker, LinkShare
  * Onlookers     ExplorerApi, Lookups, Feed, FeedLane, GraphPicture, OpenBlock
  * Formats       Responder, Http, Target, WholeRequests, FewHeaders, Chunks, Json, JsonRecords, JsonRequests
  * </pre>

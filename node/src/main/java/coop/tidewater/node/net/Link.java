@@ -149,6 +149,10 @@ final class Link extends ByteToMessageDecoder {
         try {
             if (peer < 0 && !isGuide) {
                 greet(frame);
+            } else if (frame.length > 0
+                    && (frame[0] == Mesh.RELAYED_REQUESTS || frame[0] == Mesh.RELAYED_ANSWERS)
+                    && !isGuide) {
+                mesh.relayListener().received(peer, frame, unhandled(frame.length + MESSAGE_OVERHEAD_BYTES));
             } else if (frame.length > 0) {
                 deliver(Decoder.whole(frame, in -> Message.decode(in, network)), frame.length + MESSAGE_OVERHEAD_BYTES);
             }
@@ -183,13 +187,18 @@ final class Link extends ByteToMessageDecoder {
             // Only what its creator pushes, which is nearly all. A relayed event may well be a copy, and need no check.
             compact.checkAhead(key);
         }
+        mesh.listener().received(peer, message, unhandled(weightBytes));
+    }
+
+    /** Returns what to run once those bytes are dealt with. */
+    private Runnable unhandled(int weightBytes) {
         if (unhandledBytes.addAndGet(weightBytes) > MAX_UNHANDLED_BYTES) {
             channel.config().setAutoRead(false);
         }
-        mesh.listener().received(peer, message, () -> handled(weightBytes));
+        return () -> handled(weightBytes);
     }
 
-    /** Called from the replica's thread. */
+    /** Called from other threads. */
     private void handled(int weightBytes) {
         int left = unhandledBytes.addAndGet(-weightBytes);
         if (left <= MAX_UNHANDLED_BYTES && left + weightBytes > MAX_UNHANDLED_BYTES) {

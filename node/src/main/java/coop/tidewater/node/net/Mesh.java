@@ -64,6 +64,11 @@ import org.jspecify.annotations.Nullable;
 public final class Mesh implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Mesh.class.getName());
 
+    /** A frame that begins with one of these is no {@link Message}, and the replica never sees it: it is for the peer's API. */
+    public static final int RELAYED_REQUESTS = 64;
+
+    public static final int RELAYED_ANSWERS = 65;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 15_000;
     /** Callers that have not yet proved a key, beyond one for each seat. */
@@ -93,6 +98,11 @@ public final class Mesh implements AutoCloseable {
         void received(int peer, Message message, Runnable handled);
     }
 
+    /** The same for what is {@linkplain #RELAYED_REQUESTS relayed}. */
+    public interface RelayListener {
+        void received(int peer, byte[] message, Runnable handled);
+    }
+
     private record Posting(int[] peers, byte[] frame) {}
 
     private final NodeConfig config;
@@ -119,6 +129,7 @@ public final class Mesh implements AutoCloseable {
     private final Map<Integer, Link> links = new HashMap<>();
     private final Strangers strangers = new Strangers();
     private Roster roster;
+    private volatile RelayListener relayListener = (_, _, handled) -> handled.run();
     private volatile Map<PublicKey, Integer> idsByKey = Map.of();
     private long nextComplaintNanos = System.nanoTime();
 
@@ -188,6 +199,16 @@ public final class Mesh implements AutoCloseable {
     /** Encodes the message, once, and keeps it for the next {@link #flush}. A peer without a link does not get it. */
     public void send(int[] peers, Message message) {
         postings.add(new Posting(peers, Link.frame(message::encode)));
+    }
+
+    public void relayTo(RelayListener api) {
+        relayListener = api;
+    }
+
+    /** Sends at once. */
+    public void relay(int peer, byte[] message) {
+        postings.add(new Posting(new int[] {peer}, Link.frame(out -> out.raw(message))));
+        flush();
     }
 
     /** Sends all that waits, in one write to each peer. */
@@ -366,6 +387,10 @@ public final class Mesh implements AutoCloseable {
 
     boolean isCreatorOf(CompactEvent compact, int peer) {
         return roster.creatorOf(peer) == compact.ref().creator();
+    }
+
+    RelayListener relayListener() {
+        return relayListener;
     }
 
     Listener listener() {

@@ -112,7 +112,7 @@ final class Specimens {
                                         EventRequest.exactly(event.ref()),
                                         new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
-                                0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), 1),
+                                0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), true, 1),
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),
                         new Message.Inventory(0, Event.slotsOf(event.parents())),
                         new Message.Echo(1),

@@ -28,7 +28,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,8 @@ public final class Certifier {
     /** The blocks above {@link #certified} that the ledger was given, oldest first. */
     private final List<Pending> pending = new ArrayList<>();
 
-    /** Ordered rounds that the ledger cannot be given yet, because of a snapshot. The graph puts none out twice. */
-    private final Deque<OrderedRound> deferred = new ArrayDeque<>();
+    /** Ordered rounds that the ledger cannot be given yet, since it lacks those before. The graph puts none out twice. */
+    private final NavigableMap<Long, OrderedRound> deferred = new TreeMap<>();
 
     private final Deque<Owed> owed = new ArrayDeque<>();
 
@@ -94,7 +96,10 @@ public final class Certifier {
     private long pardonedMillis;
     private boolean hasDiverged;
     private boolean isSuspended;
-    private boolean wasSuspended;
+    private boolean maySkipRounds;
+
+    /** The newest round that peers have certified, as far as the graph goes by their word. */
+    private long aheadRound = -1;
 
     public Certifier(
             SignatureChecks signatures,
@@ -128,14 +133,24 @@ public final class Certifier {
         return roster;
     }
 
-    /** The newest certified round of the current epoch, or -1. */
-    public long certifiedRound() {
+    /** The newest round of the current epoch that is certified here, or -1. */
+    public long ledgerRound() {
         return certified.nextRound() - 1;
+    }
+
+    /** The round that the graph's floor hangs from: the ledger's, unless the graph is running ahead. */
+    public long certifiedRound() {
+        return Math.max(ledgerRound(), aheadRound);
+    }
+
+    public void runAheadTo(long round) {
+        aheadRound = Math.max(aheadRound, round);
+        maySkipRounds = true;
     }
 
     /** The newest round of the current epoch that the ledger has applied, or -1. */
     public long appliedRound() {
-        return certifiedRound()
+        return ledgerRound()
                 + pending.stream().takeWhile(block -> block.applied != null).count();
     }
 
@@ -162,8 +177,15 @@ public final class Certifier {
                 .orElse(0);
     }
 
+    /** The rounds that are ordered here, and not known to be certified. */
     public int backlogBlocks() {
-        return pending.size() + deferred.size();
+        long newest = Math.max(nextRound() - 1, deferred.isEmpty() ? -1 : deferred.lastKey());
+        return (int) Math.max(0, newest - certifiedRound());
+    }
+
+    /** Whether this node has ordered that block's round, and the ledger has yet to come to it. */
+    public boolean isDeferred(long height) {
+        return deferred.containsKey(ledgerRound() + height - certified.height());
     }
 
     /** The lowest height that the ledger has not been given. */
@@ -179,9 +201,9 @@ public final class Certifier {
     }
 
     public void ordered(OrderedRound round) {
-        deferred.addLast(round);
+        deferred.put(round.round(), round);
         applyDeferred();
-        if (!deferred.isEmpty() && !wasSuspended) {
+        if (!deferred.isEmpty() && !maySkipRounds) {
             effects.halt("invariant C1: round " + round.round() + " was ordered before " + nextRound());
         }
     }
@@ -190,10 +212,10 @@ public final class Certifier {
         return certified.nextRound() + pending.size();
     }
 
-    /** After a snapshot some rounds may be missing here, but only those that had come as blocks, and will again. */
+    /** Some rounds may be missing here, but only certified ones, which will come as blocks. */
     private void applyDeferred() {
-        while (!isSuspended && !deferred.isEmpty() && deferred.getFirst().round() <= nextRound()) {
-            OrderedRound round = deferred.removeFirst();
+        while (!isSuspended && !deferred.isEmpty() && deferred.firstKey() <= nextRound()) {
+            OrderedRound round = deferred.pollFirstEntry().getValue();
             if (round.round() == nextRound()) {
                 pending.add(new Pending(clock.nowMillis(), durability.sync(), round));
                 effects.apply(roster, round);
@@ -208,11 +230,11 @@ public final class Certifier {
 
     public void suspend() {
         isSuspended = true;
-        wasSuspended = true;
-        pending.reversed().stream()
+        maySkipRounds = true;
+        pending.stream()
                 .map(block -> block.round)
                 .filter(Objects::nonNull)
-                .forEach(deferred::addFirst);
+                .forEach(round -> deferred.put(round.round(), round));
         pending.clear();
     }
 
@@ -391,6 +413,7 @@ public final class Certifier {
             // Rounds that were ordered after the epoch's last are void, and the ledger has ignored them.
             pending.clear();
             deferred.clear();
+            aheadRound = -1;
             peers.reputation().pardonAll(Role.SIGNER);
             roster = nextRoster;
         }

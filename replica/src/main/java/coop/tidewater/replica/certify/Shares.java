@@ -38,7 +38,7 @@ final class Shares {
     }
 
     void forget(long height) {
-        byHeight.remove(height);
+        byHeight.keySet().removeIf(other -> other <= height);
     }
 
     /** Checks only the sum of the shares, since that costs as much as checking one. */

@@ -125,9 +125,8 @@ public final class DoubleSignGuard {
         // A graph also stands still while its node is catching up, which must not be taken for the network's stall.
         return continuesTheChain
                 && (isOpen()
-                        || (now.isCurrent
-                                && (isAheadOfItsFormerSelf(round, now)
-                                        || (hasStoodStill(now) && mayContinueFromDisk()))));
+                        || ((now.isCurrent || mayContinueFromDisk()) && isAheadOfItsFormerSelf(round, now))
+                        || (now.isCurrent && hasStoodStill(now) && mayContinueFromDisk()));
     }
 
     void signed(EventRef event) {

@@ -113,7 +113,8 @@ public final class EventCreator {
                         guard.isAheadOfItsFormerSelf(slot.round(), now) ? Mark.STARTS_AHEAD : Mark.STARTS_FROM_DISK);
             }
             pacer.made(slot, draft);
-            guard.signed(create(slot, parents, now.isCurrent()).ref());
+            guard.signed(create(slot, parents, now.isCurrent() || certifier.certifiedRound() > certifier.ledgerRound())
+                    .ref());
         }
     }
 

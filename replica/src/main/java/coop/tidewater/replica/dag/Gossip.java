@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Gossip {
     private final Counters counters;
     private final LongSupplier signedRound;
     private final Arrivals arrivals;
+    private final BooleanSupplier votesFirst;
     private final Relays relays;
     private final ServeQuota quota;
 
@@ -67,7 +69,8 @@ public final class Gossip {
             SendQueue sendQueue,
             Clock clock,
             Counters counters,
-            LongSupplier signedRound) {
+            LongSupplier signedRound,
+            BooleanSupplier votesFirst) {
         this.roster = roster;
         this.graph = graph;
         this.tips = tips;
@@ -78,6 +81,7 @@ public final class Gossip {
         this.counters = counters;
         this.signedRound = signedRound;
         this.arrivals = new Arrivals(roster.size(), clock);
+        this.votesFirst = votesFirst;
         this.relays = new Relays(roster.size(), clock);
         this.quota = new ServeQuota(roster.size(), sendQueue.link(), clock);
     }
@@ -241,7 +245,13 @@ public final class Gossip {
         sendQueue.send(
                 peer,
                 new Message.Status(
-                        roster.epoch(), certifier.certified().height(), round, tips.slots(), yourNewest, token));
+                        roster.epoch(),
+                        certifier.certified().height(),
+                        round,
+                        tips.slots(),
+                        yourNewest,
+                        votesFirst.getAsBoolean(),
+                        token));
     }
 
     /**

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.host;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -8,6 +9,7 @@ import java.util.Optional;
  * @param networkHeight a certified height that at least one honest peer has reached
  * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
  *     sign if they needed it
+ * @param relays if it lags, peers that could answer its clients sooner, the nearest first
  * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
  */
 public record Progress(
@@ -23,4 +25,5 @@ public record Progress(
         boolean isSeated,
         boolean isCurrent,
         boolean isUplinkCongested,
+        List<Integer> relays,
         Optional<String> waitingFor) {}

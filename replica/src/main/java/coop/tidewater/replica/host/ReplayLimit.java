@@ -10,8 +10,8 @@ import coop.tidewater.protocol.block.BlockHeader;
  * @param stuckMillis or if peers have been ahead this long, and none has given it the next block
  */
 public record ReplayLimit(long actions, long blocks, int stuckMillis) {
-    /** A million actions are 140 MB of blocks, which is about the whole hot state of 2 million members. */
-    public static final ReplayLimit STANDARD = new ReplayLimit(1 << 20, 8192, 10_000);
+    /** Blocks of so many actions take as long to fetch and apply as the hot state of 2 million members does to fetch and load. */
+    public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
 
     /** An archive wants every block, and leaves a gap only if it can get them from nobody. */
     public static final ReplayLimit ARCHIVE = new ReplayLimit(Long.MAX_VALUE, Long.MAX_VALUE, 120_000);

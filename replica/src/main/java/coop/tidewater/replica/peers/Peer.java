@@ -35,6 +35,8 @@ public final class Peer {
     /** The epoch of its last status. */
     long epoch;
 
+    boolean votesFirst;
+
     /** When the oldest status that it has not echoed was sent, or -1. */
     long unechoedMillis = -1;
 
@@ -86,8 +88,9 @@ public final class Peer {
         return epoch;
     }
 
-    public void claimsEpoch(long claimed) {
-        epoch = claimed;
+    public void claims(long claimedEpoch, boolean claimsToVoteFirst) {
+        epoch = claimedEpoch;
+        votesFirst = claimsToVoteFirst;
     }
 
     public void pushed(long nowMillis) {

@@ -110,7 +110,8 @@ public final class Peers {
     }
 
     public void claims(int id, long certifiedHeight, long ownHeight) {
-        get(id).isFarBehind = ownHeight - certifiedHeight > 2L * CURRENT_LAG_BLOCKS;
+        boolean listens = get(id).votesFirst && get(id).epoch == roster.epoch();
+        get(id).isFarBehind = !listens && ownHeight - certifiedHeight > 2L * CURRENT_LAG_BLOCKS;
         get(id).height = certifiedHeight;
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
 
@@ -18,6 +19,7 @@ import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.Message;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -89,6 +91,21 @@ public final class BlockSync {
         return honestHeight - certifier.certified().height();
     }
 
+    /** The nearest first. None unless this node is seconds behind them. */
+    public List<Integer> currentPeersIfLagging() {
+        return honestHeight < 0
+                        || (isCurrent()
+                                && lagBlocks()
+                                        <= settings.rulesOf(certifier.roster()).depth() / 2 + FRESH_ROUNDS)
+                ? List.of()
+                : peers.seated().stream()
+                        .filter(peer -> peer.height() >= honestHeight - FRESH_ROUNDS
+                                && peer.height() > certifier.certified().height())
+                        .sorted(Comparator.comparingLong(Peer::roundTripMillis))
+                        .map(peer -> peer.id)
+                        .toList();
+    }
+
     public Optional<String> waitingFor() {
         if (honestHeight < 0 || startingLine.isEmpty()) {
             return Optional.of("more peers to answer");
@@ -136,7 +153,10 @@ public final class BlockSync {
         askedHeight = Math.max(askedHeight, next);
         long last = arrivedBytes > UNCHECKED_BYTES / 2 ? next : Math.min(honestHeight, next + BLOCKS_AHEAD);
         for (long height = next + 1;
-                height <= last && (arrivals.containsKey(height) || downloader.wantIfRoom(requestFor(height)));
+                height <= last
+                        && (arrivals.containsKey(height)
+                                || certifier.isDeferred(height)
+                                || downloader.wantIfRoom(requestFor(height)));
                 height++) {
             askedHeight = Math.max(askedHeight, height);
         }

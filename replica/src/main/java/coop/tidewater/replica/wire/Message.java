@@ -152,10 +152,17 @@ public sealed interface Message
      * @param round the highest that the sender holds or has ever signed in this epoch
      * @param tips the newest slot that it holds of each creator
      * @param yourNewest the newest event that it has seen of the receiver's own
+     * @param votesFirst whether it wants events pushed however far behind its ledger is
      * @param token to be sent back in an {@link Echo}
      */
     record Status(
-            long epoch, long certifiedHeight, long round, long[] tips, Optional<SignedHeader> yourNewest, long token)
+            long epoch,
+            long certifiedHeight,
+            long round,
+            long[] tips,
+            Optional<SignedHeader> yourNewest,
+            boolean votesFirst,
+            long token)
             implements Message {
         static Status decode(Decoder in) {
             return new Status(
@@ -164,6 +171,7 @@ public sealed interface Message
                     in.varint() - 1,
                     decodeTips(in),
                     in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
+                    in.flag(),
                     in.varint());
         }
 
@@ -174,7 +182,7 @@ public sealed interface Message
                     out.octet(STATUS).varint(epoch).varint(certifiedHeight).varint(round + 1));
             out.flag(yourNewest.isPresent());
             yourNewest.ifPresent(newest -> newest.encode(out));
-            out.varint(token);
+            out.flag(votesFirst).varint(token);
         }
     }
 

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A node is 600 blocks behind. The first peer that it asks is a liar, and fills the room for blocks that cannot be checked yet. */
+/** A node is 600 blocks behind. The first peer that it asks is a liar, whose every answer comes with junk that would fill the room for blocks that cannot be checked yet. */
 class BlockSyncTest {
     private static final long NEWEST = 600;
     private static final int ROUND_TRIP_MILLIS = 100;
@@ -58,7 +58,7 @@ class BlockSyncTest {
     /** The link carries eleven of these blocks in a round trip, so it takes 55 at least. */
     private int roundTripsToCatchUp(Message.AskBlock unasked) {
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, NEWEST, 0));
-        boolean hasLied = false;
+        int liar = -1;
         int trips = 0;
         for (; certifier.certified().height() < NEWEST; trips++) {
             sync.sweep();
@@ -67,20 +67,18 @@ class BlockSyncTest {
             node.pass(ROUND_TRIP_MILLIS);
             List<TestNode.Sent> asked = List.copyOf(node.sent);
             node.sent.clear();
+            liar = trips == 0 ? asked.getFirst().peer() : liar;
             for (TestNode.Sent sent : asked) {
-                if (!hasLied) {
-                    hasLied = true;
-                    answer(sent.peer(), unasked, JUNK);
-                } else {
-                    answer(sent.peer(), (Message.AskBlock) sent.message(), BODY);
+                if (sent.peer() == liar) {
+                    answer(liar, unasked, JUNK);
                 }
+                answer(sent.peer(), (Message.AskBlock) sent.message(), BODY);
             }
             sync.tick();
             LongStream.range(certifier.certified().height() + 1, certifier.nextHeight())
                     .forEach(height -> certifier.applied(block(height, BODY).header(), node.roster));
             certifier.tick();
         }
-        assertThat(hasLied).isTrue();
         return trips;
     }
 

@@ -1,0 +1,89 @@
+package coop.tidewater.replica.sync;
+
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.wire.CompactEvent;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets the graph of a node that was away rejoin the others at once, ahead of its ledger. Ordering reads no state, so the node
+ * votes while it fetches what it missed. The rounds that it orders meanwhile wait in the {@link Certifier}, and need not be fetched.
+ */
+public final class VoteFirst {
+    private final Certifier certifier;
+    private final Hashgraph graph;
+    private final Peers peers;
+    private final BooleanSupplier mayVote;
+    private final long roomBytes;
+    private boolean isOn;
+
+    /** Of events, since it began. A node whose link or processor cannot do both must give up listening, and follow blocks. */
+    private long heardBytes;
+
+    /** Counted in sweeps, since the ledger last moved. */
+    private long strandedMillis;
+
+    private long strandedHeight;
+
+    /**
+     * @param mayVote false on an empty or old disk, where a node catches up first (P6)
+     * @param roomBytes for the events of the rounds that wait
+     */
+    public VoteFirst(Certifier certifier, Hashgraph graph, Peers peers, BooleanSupplier mayVote, long roomBytes) {
+        this.roomBytes = roomBytes;
+        this.certifier = certifier;
+        this.graph = graph;
+        this.peers = peers;
+        this.mayVote = mayVote;
+    }
+
+    /** Whether peers should push their events, however far behind the ledger is. */
+    public boolean isWilling() {
+        return mayVote.getAsBoolean() && heardBytes < roomBytes;
+    }
+
+    public boolean isOn() {
+        return isOn;
+    }
+
+    /**
+     * A loss of power can take certificates from everybody. The rounds that the graph has skipped must then be ordered again, perhaps
+     * with this node's help, and a floor never falls. Only a start brings it back down.
+     */
+    public boolean isStranded() {
+        return strandedMillis == STALL_MILLIS;
+    }
+
+    public void heard(CompactEvent event) {
+        heardBytes += isOn ? event.sizeBytes() : 0;
+    }
+
+    /** Each round of an epoch gives one block, so an honest peer's height tells which round is certified, unless the epoch has ended. */
+    public void sweep() {
+        long lagBlocks = peers.honestHeight() - certifier.certified().height();
+        long certifiedRound = certifier.ledgerRound() + lagBlocks;
+        boolean havePeersGoneBack = peers.honestHeight() >= 0
+                && Math.max(certifiedRound, certifier.ledgerRound()) < certifier.certifiedRound();
+        strandedMillis =
+                havePeersGoneBack && strandedHeight == certifier.certified().height()
+                        ? strandedMillis + SWEEP_MILLIS
+                        : 0;
+        strandedHeight = certifier.certified().height();
+        boolean isLeftBehind = certifiedRound - graph.decidedRound() > graph.depth();
+        boolean hasCaughtUp =
+                certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
+        heardBytes = hasCaughtUp ? 0 : heardBytes;
+        isOn = isWilling() && !peers.haveMovedOn() && (isLeftBehind || (isOn && !hasCaughtUp));
+        if (isOn) {
+            // A round that the floor passes undecided must be fetched, so a graph that is nearly keeping up is waited
+            // for.
+            boolean isOrdering = graph.highestRound() >= certifiedRound;
+            certifier.runAheadTo(isOrdering ? Math.min(certifiedRound, graph.decidedRound()) : certifiedRound);
+        }
+    }
+}
