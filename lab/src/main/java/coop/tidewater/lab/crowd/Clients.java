@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** One share of a workload's honest clients and their hostile items. Whoever has the time feeds it the {@link Arrivals}' cues. */
+/** One share of a workload's honest clients and their hostile items. Whoever has the time feeds it the {@link DueRequests}' cues. */
 public final class Clients {
     private final Stage stage;
     private final Timers timers;

@@ -4,7 +4,7 @@
  *
  * <pre>
  * What is played    Stage, Cast, Share, CastFounding, FullQuotas, Variation, ClientKind, ClientOption
- * What falls due    Arrivals, Cue
+ * What falls due    DueRequests, Cue
  * The clients       Crowd, PayRun, SinglePayments, Window, BulkPayments, Probe, KeptConnections
  * Asking again      Errand, Errands, Pursuit, FixedRetries, LibraryFailover
  * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance

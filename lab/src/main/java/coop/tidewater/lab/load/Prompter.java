@@ -1,7 +1,7 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.lab.crowd.Arrivals;
 import coop.tidewater.lab.crowd.Cue;
+import coop.tidewater.lab.crowd.DueRequests;
 import coop.tidewater.lab.crowd.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Has the {@link Arrivals} drawn and signed a few seconds ahead, on other threads, and hands over each cue when it is due. */
+/** Has the {@link DueRequests} drawn and signed a few seconds ahead, on other threads, and hands over each cue when it is due. */
 final class Prompter implements AutoCloseable {
     private static final int PAGE_CUES = 512;
     private static final int PAGES_AHEAD = 512;
@@ -32,7 +32,7 @@ final class Prompter implements AutoCloseable {
         written = new CompletableFuture<>();
         writer = Thread.ofPlatform().name("arrivals").daemon().start(() -> {
             try {
-                var arrivals = new Arrivals(stage, stage.cast().drawOldPosts(_ -> {}), unsigned::add);
+                var arrivals = new DueRequests(stage, stage.cast().drawOldPosts(_ -> {}), unsigned::add);
                 while (arrivals.drawNext()) {
                     if (unsigned.size() >= PAGE_CUES) {
                         turnPage();

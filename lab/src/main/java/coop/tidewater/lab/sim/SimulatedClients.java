@@ -1,9 +1,9 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.ClientHistory;
-import coop.tidewater.lab.crowd.Arrivals;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.crowd.Cue;
+import coop.tidewater.lab.crowd.DueRequests;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
 import coop.tidewater.lab.crowd.Share;
@@ -55,7 +55,7 @@ final class SimulatedClients implements Timers, NodeApi {
     private final ClientHistory history;
     private final Clients clients;
     private final Queue<Supplier<Cue>> drawn = new ArrayDeque<>();
-    private final Arrivals arrivals;
+    private final DueRequests arrivals;
     private final List<Closure> closures = new ArrayList<>();
     /** Kept only where the ledgers can prove an account, which must then show it. */
     private final Map<Long, Saved> lastSaved = new HashMap<>();
@@ -76,7 +76,7 @@ final class SimulatedClients implements Timers, NodeApi {
                 variation);
         history = new ClientHistory(world.monitor().findings());
         clients = new Clients(stage, this, this, history);
-        arrivals = new Arrivals(stage, 0, drawn::add);
+        arrivals = new DueRequests(stage, 0, drawn::add);
         awaitCue();
     }
 

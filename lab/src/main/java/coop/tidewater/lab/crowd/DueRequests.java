@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * Draws all of a workload's traffic in the order that it falls due, and keeps what belongs to one share. Every share makes the
  * same draws, so the traffic does not depend on how many there are. A cue comes out unsigned: getting it signs it, on any thread.
  */
-public final class Arrivals {
+public final class DueRequests {
     private final Cast cast;
     private final ActionSigner signer;
     private final Share share;
@@ -36,7 +36,7 @@ public final class Arrivals {
     private int roleRaces;
 
     /** @param oldPosts how many the ledger was founded with */
-    public Arrivals(Stage stage, long oldPosts, Consumer<Supplier<Cue>> out) {
+    public DueRequests(Stage stage, long oldPosts, Consumer<Supplier<Cue>> out) {
         this.cast = stage.cast();
         this.signer = stage.signer();
         this.share = stage.share();
