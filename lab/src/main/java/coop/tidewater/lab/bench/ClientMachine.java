@@ -22,6 +22,7 @@ import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Variation;
+import coop.tidewater.lab.device.DeviceRequest;
 import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.load.Connections;
 import coop.tidewater.lab.load.Driver;
@@ -31,6 +32,7 @@ import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.node.Niceness;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
@@ -230,9 +232,20 @@ final class ClientMachine implements AutoCloseable {
                         .read(new Query.OfAccount(0), 0)
                         .handle((reading, _) ->
                                 reading != null && reading.block().height() > 0))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-                .orElseThrow()
+                .reduce(answersADevice(node), (one, other) -> one.thenCombine(other, Boolean::logicalAnd))
                 .completeOnTimeout(false, READY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** The device is a treasury's, which the run does not use. */
+    private CompletableFuture<Boolean> answersADevice(int node) {
+        if (devices.isEmpty() || connections.isPlayed(node)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var read = new Request.Read(new Query.OfAccount(0), 0);
+        var asked = new DeviceRequest(
+                plan.cast().population().treasuryOf(0), connections.addressOf(node), 0, read, Optional.empty());
+        devices.get().send(asked);
+        return asked.response().handle((response, _) -> response != null);
     }
 
     private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages) throws InterruptedException {

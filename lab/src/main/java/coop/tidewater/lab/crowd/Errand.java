@@ -2,7 +2,9 @@ package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.protocol.api.Problem;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is sent again, as its {@link Pursuit} says, until it is answered or given up. */
@@ -30,7 +32,7 @@ final class Errand implements NodeApi.Listener {
         }
     }
 
-    private record Open(Pursuit pursuit, Task task) {}
+    private record Open(Pursuit pursuit, Task task, List<Runnable> onEnd) {}
 
     private final Errands errands;
     private final Timers timers;
@@ -45,12 +47,12 @@ final class Errand implements NodeApi.Listener {
         this.errands = errands;
         this.timers = timers;
         this.giveUpSeconds = giveUpSeconds;
-        open = new Open(pursuit, task);
+        open = new Open(pursuit, task, new ArrayList<>(0));
     }
 
     @Override
     public void hear(Reply reply, int node, double seconds) {
-        if (!(open instanceof Open(Pursuit pursuit, Task task)) || seconds > giveUpSeconds) {
+        if (!(open instanceof Open(Pursuit pursuit, Task task, _)) || seconds > giveUpSeconds) {
             return;
         }
         switch (reply) {
@@ -75,7 +77,7 @@ final class Errand implements NodeApi.Listener {
     }
 
     void poll() {
-        if (!(open instanceof Open(Pursuit pursuit, Task task))) {
+        if (!(open instanceof Open(Pursuit pursuit, Task task, _))) {
             return;
         }
         List<Integer> nodes = pursuit.poll(timers.seconds());
@@ -95,7 +97,7 @@ final class Errand implements NodeApi.Listener {
     }
 
     private void wake() {
-        if (!(open instanceof Open(Pursuit _, Task task)) || timers.seconds() < wakeSeconds) {
+        if (!(open instanceof Open(Pursuit _, Task task, _)) || timers.seconds() < wakeSeconds) {
             return;
         }
         wakeSeconds = Double.POSITIVE_INFINITY;
@@ -107,7 +109,13 @@ final class Errand implements NodeApi.Listener {
         }
     }
 
+    @Override
+    public void whenOver(Runnable task) {
+        Objects.requireNonNull(open).onEnd().add(task);
+    }
+
     private void end() {
+        Objects.requireNonNull(open).onEnd().forEach(Runnable::run);
         open = null;
         errands.ended();
     }

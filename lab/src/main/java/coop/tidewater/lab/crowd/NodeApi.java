@@ -9,6 +9,26 @@ public interface NodeApi {
     interface Listener {
         /** @param seconds when the reply had arrived and been verified */
         void hear(Reply reply, int node, double seconds);
+
+        /** Has that run when the request is over, whichever node has answered it. */
+        default void whenOver(Runnable task) {}
+
+        /** This listener, with another that hears everything just before it. */
+        default Listener after(Listener first) {
+            Listener second = this;
+            return new Listener() {
+                @Override
+                public void hear(Reply reply, int node, double seconds) {
+                    first.hear(reply, node, seconds);
+                    second.hear(reply, node, seconds);
+                }
+
+                @Override
+                public void whenOver(Runnable task) {
+                    second.whenOver(task);
+                }
+            };
+        }
     }
 
     void submit(Action action, boolean isRepeat, int node, Listener listener);

@@ -67,14 +67,14 @@ final class Recorder {
 
     /** For a copy that nobody waits for. */
     void submit(Sent sent, int node) {
-        nodes.submitHostile(sent.action(), node, recording(sent, node, (_, _, _) -> {}));
+        nodes.submitHostile(sent.action(), node, recording(sent, node));
     }
 
     void submit(Sent sent, boolean isRepeat, int node, NodeApi.Listener listener) {
-        nodes.submit(sent.action(), isRepeat, node, recording(sent, node, listener));
+        nodes.submit(sent.action(), isRepeat, node, listener.after(recording(sent, node)));
     }
 
-    private NodeApi.Listener recording(Sent sent, int node, NodeApi.Listener listener) {
+    private NodeApi.Listener recording(Sent sent, int node) {
         return (reply, _, seconds) -> {
             switch (reply) {
                 case Reply.Receipted(long position, Outcome outcome, BlockHeader block) -> {
@@ -93,12 +93,11 @@ final class Recorder {
                 }
                 case Reply.Taken _, Reply.Value _, Reply.Stale _ -> {}
             }
-            listener.hear(reply, node, seconds);
         };
     }
 
     void read(long reader, Query<?> query, long minPosition, int node, NodeApi.Listener listener) {
-        nodes.read(reader, query, minPosition, node, (reply, _, seconds) -> {
+        nodes.read(reader, query, minPosition, node, listener.after((reply, _, _) -> {
             if (reply instanceof Reply.Value(BlockHeader block, boolean isAbsent)) {
                 history.read(node, minPosition, block.position());
                 saw(reader, block.position(), block);
@@ -114,8 +113,7 @@ final class Recorder {
             } else if (reply instanceof Reply.Failed(Problem problem)) {
                 note(problem, node);
             }
-            listener.hear(reply, node, seconds);
-        });
+        }));
     }
 
     private void note(Problem problem, int node) {

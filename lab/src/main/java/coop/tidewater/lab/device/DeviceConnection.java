@@ -97,6 +97,20 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
                 new ByteArrayOutputStream(),
                 channel().eventLoop().schedule(this::close, SILENCE.toSeconds(), TimeUnit.SECONDS));
         channel().writeAndFlush(post);
+        var _ = request.aborted().thenRun(() -> {
+            if (!request.response().isDone()) {
+                pool.after(request, 0.5, () -> abort(request));
+            }
+        });
+    }
+
+    /** Over HTTP/1.1 a browser can take a request back only by hanging up. */
+    private void abort(DeviceRequest request) {
+        if (exchange != null && exchange.request().equals(request)) {
+            exchange.timeout().cancel(false);
+            exchange = null;
+            close();
+        }
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class Connections {
         return addsTrips;
     }
 
-    InetSocketAddress addressOf(int node) {
+    public InetSocketAddress addressOf(int node) {
         return addresses.get(node);
     }
 

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.client.Checks;
+import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.KeptConnections;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Reply;
@@ -11,9 +12,12 @@ import coop.tidewater.lab.wan.Sites;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -25,6 +29,7 @@ final class DeviceNodes implements NodeApi {
     private final Stage stage;
     private final Loop loop;
     private final KeptConnections modelled = new KeptConnections();
+    private final Set<Hash> withPlayedNodes = new HashSet<>();
     private long sent;
     private long sentToPlayed;
 
@@ -38,6 +43,21 @@ final class DeviceNodes implements NodeApi {
 
     @Override
     public void submit(Action action, boolean isRepeat, int node, Listener listener) {
+        if (!isPlayed(node)) {
+            pass(action, isRepeat, node, listener);
+        } else if (withPlayedNodes.add(action.id())) {
+            pass(action, isRepeat, node, listener.after((reply, _, _) -> {
+                if (!(reply instanceof Reply.Taken)) {
+                    withPlayedNodes.remove(action.id());
+                }
+            }));
+        } else {
+            // Played nodes lose nothing, and would carry a copy that real ones have seen in an event. So it is only acknowledged.
+            loop.at(loop.seconds(), () -> listener.hear(new Reply.Taken(), node, loop.seconds()));
+        }
+    }
+
+    private void pass(Action action, boolean isRepeat, int node, Listener listener) {
         if (!stage.hasDevice(action.signer(), loop.seconds())) {
             shared.submit(action, isRepeat, node, listener);
             return;
@@ -50,7 +70,7 @@ final class DeviceNodes implements NodeApi {
                 ? Optional.of(() -> shared.tell(new Reply.Taken(), node, listener))
                 : Optional.empty();
         shared.tell(
-                send(action.signer(), node, new Request.Submit(action.toItem(), isRepeat), onTaken),
+                send(action.signer(), node, new Request.Submit(action.toItem(), isRepeat), onTaken, listener),
                 response -> SocketNodes.replyFor(Checks.submitted(action, response)),
                 node,
                 listener);
@@ -67,7 +87,7 @@ final class DeviceNodes implements NodeApi {
             return;
         }
         shared.tell(
-                send(reader, node, new Request.Read(query, minPosition), Optional.empty()),
+                send(reader, node, new Request.Read(query, minPosition), Optional.empty(), listener),
                 response -> SocketNodes.replyFor(Checks.reading(query, minPosition, response)),
                 node,
                 listener);
@@ -94,12 +114,15 @@ final class DeviceNodes implements NodeApi {
                 devices.requestsUnsent());
     }
 
-    private CompletableFuture<Response> send(long member, int node, Request request, Optional<Runnable> onTaken) {
+    private CompletableFuture<Response> send(long member, int node, Request request, Optional<Runnable> onTaken, Listener listener) {
         sent++;
-        var response = new CompletableFuture<Response>();
-        devices.send(new DeviceRequest(
-                (int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken, response));
-        return response;
+        var asked = new DeviceRequest(
+                (int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken);
+        devices.send(asked);
+        if (stage.variation().client() == ClientKind.LIBRARY) {
+            listener.whenOver(() -> asked.aborted().complete(null));
+        }
+        return asked.response();
     }
 
     private void model(long member, int node, Listener listener, Consumer<Listener> request) {
