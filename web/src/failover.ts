@@ -114,14 +114,16 @@ class Attempts<T> {
       if (this.#open.size === 0) throw this.#secondBest?.outcome ?? new NoAnswer(this.#last as Setback);
       return this.#searchUntil;
     }
-    if (time >= this.failover.due) this.#reportOverdue();
-    for (const node of this.failover.poll(time)) this.#send(node);
+    const chosen = this.failover.poll(time);
+    this.#reportOverdue();
+    for (const node of chosen) this.#send(node);
     return Math.min(this.failover.due, this.#searchUntil, time < this.#deadline ? this.#deadline : Infinity);
   }
 
   #reportOverdue(): void {
     for (const [node, attempt] of this.#open) {
-      if (!attempt.isReported) this.#report(new Setback(this.#link(node).address, "silent", "it is overdue"));
+      if (attempt.isReported || !this.failover.wasOverdue(node)) continue;
+      this.#report(new Setback(this.#link(node).address, "silent", "it is overdue"));
       attempt.isReported = true;
     }
   }

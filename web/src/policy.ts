@@ -7,8 +7,9 @@ const ZONE_MILLIS = 60;
 const FAVOURITE_MILLIS = 600_000;
 const KEPT_CONNECTION_MILLIS = 60_000;
 const UNKNOWN_ROUND_TRIP_MILLIS = 100;
-const UNKNOWN_WAIT_MILLIS = 1_000;
+const UNKNOWN_WAIT_MILLIS = 700;
 const LEAST_WAIT_MILLIS = 500;
+const MOST_WAIT_MILLIS = 1_000;
 const MOST_PATIENCE_MILLIS = 2_000;
 const FIRST_AVOIDANCE_MILLIS = 5_000;
 const MOST_DOUBLINGS = 6;
@@ -125,11 +126,12 @@ export class FailoverPolicy {
   acknowledgementMillis(node: number, now: number): number {
     const { roundTrip, connectedUntil } = this.#about(node);
     const handshake = now < connectedUntil ? 0 : 2 * roundTrip.mean(0);
-    return this.#patience(roundTrip.overdue(0) + handshake, 0);
+    return max(this.leastPatience, min(roundTrip.overdue(0) + handshake, MOST_PATIENCE_MILLIS));
   }
 
   answerMillis(): number {
-    return this.#patience(this.receiptWait.overdue(UNKNOWN_WAIT_MILLIS), LEAST_WAIT_MILLIS);
+    const usual = this.receiptWait.overdue(UNKNOWN_WAIT_MILLIS);
+    return max(this.leastPatience, LEAST_WAIT_MILLIS, min(usual, MOST_WAIT_MILLIS));
   }
 
   /** The node that was asked least often, is not avoided, and is in the nearest zone; or -1. A negative count rules a node out. */
@@ -153,10 +155,6 @@ export class FailoverPolicy {
 
   jittered(millis: number): number {
     return millis + floor((millis * this.#draw(256)) / 512);
-  }
-
-  #patience(usual: number, least: number): number {
-    return max(this.leastPatience, least, min(usual, MOST_PATIENCE_MILLIS));
   }
 
   #lacksFavourite(now: number): boolean {
@@ -187,10 +185,12 @@ interface Attempt {
   wasOverdue?: boolean;
 }
 
-/** One request's attempts. When every one has failed or is overdue it names more nodes; the overdue ones stay open. */
+/** One request's attempts. It replaces one that fails, and names more nodes when all are overdue; those stay open. */
 export class Failover {
   readonly #attempts = new Map<number, Attempt>();
   #lacksNodes = false;
+  /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
+  #isOneShort = false;
   #failures = 0;
   #silences = 0;
   #stalls = 0;
@@ -209,7 +209,7 @@ export class Failover {
     const asked = isFirst ? [this.#open(this.firstNode, now)] : [];
     const hedges = isFirst
       ? this.policy.isAvoided(this.firstNode, now)
-      : this.#noteOverdue(now) && this.kind === "action";
+      : !this.#isOneShort && this.#noteOverdue(now) && this.kind === "action";
     let reach: Reach = "near";
     while (asked.length < (hedges ? HEDGE_WIDTH : 1)) {
       const node = this.policy.best((candidate) => this.#timesAsked(candidate, now), reach, now);
@@ -218,14 +218,20 @@ export class Failover {
       reach = "anywhere"; // Liars may seem near to everybody.
     }
     this.#lacksNodes = asked.length === 0;
+    this.#isOneShort = false;
     return asked;
   }
 
   /** `Infinity` if only news can change anything. */
   get due(): number {
+    if (this.#isOneShort) return this.restUntil;
     const untils = (isOpen: boolean) =>
       [...this.#attempts.values()].filter((attempt) => attempt.isOpen === isOpen).map(({ until }) => until);
     return max(this.restUntil, ...untils(true), this.#lacksNodes ? min(...untils(false)) : -Infinity);
+  }
+
+  wasOverdue(node: number): boolean {
+    return this.#attempts.get(node)?.wasOverdue === true;
   }
 
   acknowledged(node: number, now: number): void {
@@ -243,6 +249,7 @@ export class Failover {
     const attempt = this.#attempts.get(node);
     if (!attempt?.isOpen) return;
     attempt.isOpen = false;
+    this.#isOneShort ||= !attempt.wasOverdue;
     attempt.until = now + this.policy.jittered(max(retryAfter, LEAST_RETRY_MILLIS));
     this.policy.letDownBy(node, now);
     const excess = ++this.#failures - FAILURES_BEFORE_BACKOFF;

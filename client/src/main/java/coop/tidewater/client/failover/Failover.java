@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request's attempts. Its rule: when every attempt has failed or is overdue, ask more nodes. An attempt is overdue if
+ * One request's attempts. Its rule: replace an attempt that fails, and when all are overdue ask more nodes. An attempt is overdue if
  * its node has not acknowledged it in about one and a half round trips, or has and then stalls. It stays open all the same,
  * so a slow node can still win.
  *
@@ -64,6 +64,8 @@ public final class Failover {
     private final List<Attempt> attempts = new ArrayList<>(1);
     private long restUntilMillis;
     private boolean lacksNodes;
+    /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
+    private boolean isOneShort;
     private int failures;
     private int silences;
     private int stalls;
@@ -90,7 +92,7 @@ public final class Failover {
             asked.add(open(firstNode, nowMillis));
             width = policy.isAvoided(firstNode, nowMillis) ? HEDGE_WIDTH : 1;
         } else {
-            width = noteOverdue(nowMillis) && kind == Kind.ACTION ? HEDGE_WIDTH : 1;
+            width = !isOneShort && noteOverdue(nowMillis) && kind == Kind.ACTION ? HEDGE_WIDTH : 1;
         }
         Reach reach = Reach.NEAR;
         while (asked.size() < width) {
@@ -102,11 +104,15 @@ public final class Failover {
             reach = Reach.ANYWHERE; // Liars may seem near to everybody.
         }
         lacksNodes = asked.isEmpty();
+        isOneShort = false;
         return asked;
     }
 
     /** When {@link #poll} may next give a node, unless something is heard first; or {@link #NEVER}. */
     public long dueMillis() {
+        if (isOneShort) {
+            return restUntilMillis;
+        }
         long due = restUntilMillis;
         long firstFree = NEVER;
         for (Attempt attempt : attempts) {
@@ -144,6 +150,7 @@ public final class Failover {
         Attempt attempt = attemptAt(node);
         if (attempt != null && attempt.isOpen) {
             attempt.isOpen = false;
+            isOneShort |= !attempt.wasOverdue;
             attempt.untilMillis = nowMillis + policy.jittered(Math.max(retryAfterMillis, LEAST_RETRY_MILLIS));
             policy.letDownBy(node, nowMillis);
             int excess = ++failures - FAILURES_BEFORE_BACKOFF;

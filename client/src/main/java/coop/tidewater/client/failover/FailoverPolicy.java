@@ -31,10 +31,18 @@ public final class FailoverPolicy {
     /** A node that was never asked is preferred to one that is known to be in a farther zone than this. */
     private static final long UNKNOWN_ROUND_TRIP_MILLIS = 100;
 
-    private static final long UNKNOWN_WAIT_MILLIS = 1_000;
+    /**
+     * About the median wait among 300 nodes. A hedge that was needless is cheap by then, since its action has been seen in an
+     * event and is not carried again, and whoever was sent to a liar waits this long on top of the network's own time.
+     */
+    private static final long UNKNOWN_WAIT_MILLIS = 700;
+
     private static final long LEAST_WAIT_MILLIS = 500;
 
     /** A liar that answers ever more slowly teaches the device to wait no longer than this. */
+    private static final long MOST_WAIT_MILLIS = 1_000;
+
+    /** The same for an acknowledgement, which a poor link may really hold up for so long. */
     private static final long MOST_PATIENCE_MILLIS = 2_000;
 
     private static final long FIRST_AVOIDANCE_MILLIS = 5_000;
@@ -166,16 +174,14 @@ public final class FailoverPolicy {
     long acknowledgementMillis(int node, long nowMillis) {
         Known asked = about(node);
         long handshake = nowMillis < asked.connectedUntilMillis ? 0 : 2 * asked.roundTrip.meanMillis(0);
-        return patience(asked.roundTrip.overdueMillis(0) + handshake, 0);
+        long usual = asked.roundTrip.overdueMillis(0) + handshake;
+        return Math.max(leastPatienceMillis, Math.min(usual, MOST_PATIENCE_MILLIS));
     }
 
     /** How long a node has to answer once it has shown that. */
     long answerMillis() {
-        return patience(receiptWait.overdueMillis(UNKNOWN_WAIT_MILLIS), LEAST_WAIT_MILLIS);
-    }
-
-    private long patience(long usualMillis, long leastMillis) {
-        return Math.max(leastPatienceMillis, Math.clamp(usualMillis, leastMillis, MOST_PATIENCE_MILLIS));
+        long usual = receiptWait.overdueMillis(UNKNOWN_WAIT_MILLIS);
+        return Math.max(leastPatienceMillis, Math.clamp(usual, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS));
     }
 
     /**

@@ -62,9 +62,9 @@ class ClientsTest implements Timers, NodeApi {
     void theLibraryWaitsLongerForANodeThatHasAcknowledged() {
         paying(ClientKind.LIBRARY);
         attempts.getFirst().reply(new Reply.Taken());
-        runUntil(0.9);
+        runUntil(0.6);
         assertThat(attempts).hasSize(1);
-        runUntil(1.1);
+        runUntil(0.8);
         assertThat(attempts).hasSize(3);
     }
 
