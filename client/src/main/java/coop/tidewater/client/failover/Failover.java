@@ -66,6 +66,7 @@ public final class Failover {
     private boolean lacksNodes;
     /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
     private boolean isOneShort;
+
     private int failures;
     private int silences;
     private int stalls;

@@ -52,7 +52,7 @@ final class Errand implements NodeApi.Listener {
 
     @Override
     public void hear(Reply reply, int node, double seconds) {
-        if (!(open instanceof Open(Pursuit pursuit, Task task, _)) || seconds > giveUpSeconds) {
+        if (!(open instanceof Open(Pursuit pursuit, Task task, List<Runnable> _)) || seconds > giveUpSeconds) {
             return;
         }
         switch (reply) {
@@ -77,7 +77,7 @@ final class Errand implements NodeApi.Listener {
     }
 
     void poll() {
-        if (!(open instanceof Open(Pursuit pursuit, Task task, _))) {
+        if (!(open instanceof Open(Pursuit pursuit, Task task, List<Runnable> _))) {
             return;
         }
         List<Integer> nodes = pursuit.poll(timers.seconds());
@@ -97,7 +97,7 @@ final class Errand implements NodeApi.Listener {
     }
 
     private void wake() {
-        if (!(open instanceof Open(Pursuit _, Task task, _)) || timers.seconds() < wakeSeconds) {
+        if (!(open instanceof Open(Pursuit _, Task task, List<Runnable> _)) || timers.seconds() < wakeSeconds) {
             return;
         }
         wakeSeconds = Double.POSITIVE_INFINITY;

@@ -52,7 +52,8 @@ final class DeviceNodes implements NodeApi {
                 }
             }));
         } else {
-            // Played nodes lose nothing, and would carry a copy that real ones have seen in an event. So it is only acknowledged.
+            // Played nodes lose nothing, and would carry a copy that real ones have seen in an event. So it is only
+            // acknowledged.
             loop.at(loop.seconds(), () -> listener.hear(new Reply.Taken(), node, loop.seconds()));
         }
     }
@@ -114,7 +115,8 @@ final class DeviceNodes implements NodeApi {
                 devices.requestsUnsent());
     }
 
-    private CompletableFuture<Response> send(long member, int node, Request request, Optional<Runnable> onTaken, Listener listener) {
+    private CompletableFuture<Response> send(
+            long member, int node, Request request, Optional<Runnable> onTaken, Listener listener) {
         sent++;
         var asked = new DeviceRequest(
                 (int) member, connections.addressOf(node), roundTripMillis(member, node), request, onTaken);
