@@ -183,6 +183,8 @@ public final class Node implements AutoCloseable {
                         config.replayLimit())
                 .withMempool(budget.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
+        // The handshakes go on while the replica reads its events. What the peers send waits for it.
+        mesh.start();
         stopwatch.lap("libraries");
         var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         stopwatch.lap("graph");
@@ -191,9 +193,7 @@ public final class Node implements AutoCloseable {
         metrics.watch(effects, replica.counters(), ledger);
         metrics.watch(spotChecker);
         keep(new ArchiveWatch(ledger, HttpArchive::new, new SecureRandom()).start(registry));
-        mesh.start();
         loop.start(replica, mesh::flush);
-        stopwatch.lap("links");
         stopwatch.report();
     }
 

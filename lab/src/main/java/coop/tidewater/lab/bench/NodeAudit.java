@@ -62,12 +62,11 @@ final class NodeAudit {
         for (Instant deadline = Instant.now().plus(PATIENCE);
                 Instant.now().isBefore(deadline);
                 Thread.sleep(POLL_PERIOD)) {
-            var readings = behind.stream()
-                    .map(node -> orEmpty(client(node).read(new Query.OfAccount(0), position)))
-                    .toList();
+            var readings =
+                    behind.stream().map(node -> hasReached(node, position)).toList();
             List<Integer> asked = List.copyOf(behind);
             behind = IntStream.range(0, asked.size())
-                    .filter(index -> readings.get(index).join().isEmpty())
+                    .filter(index -> !readings.get(index).join())
                     .mapToObj(asked::get)
                     .toList();
             if (behind.isEmpty()) {
@@ -85,6 +84,16 @@ final class NodeAudit {
         behind.stream().filter(stage.share()::owns).forEach(node -> nodeCheck.neverReached(node, position));
         List<Integer> left = behind;
         return honestNodes().stream().filter(node -> !left.contains(node)).toList();
+    }
+
+    /** A node that lags relays reads to a peer, so it must also say that its own ledger is there. */
+    private CompletableFuture<Boolean> hasReached(int node, long position) {
+        return client(node)
+                .status()
+                .thenCombine(
+                        client(node).read(new Query.OfAccount(0), position),
+                        (status, _) -> status.node().isServing() && status.position() >= position)
+                .exceptionally(_ -> false);
     }
 
     /** Compares this share's nodes with the first. A node need not have kept the early positions, but must know the last. */
