@@ -42,6 +42,9 @@ final class Caller extends ChannelInboundHandlerAdapter implements Asker {
      */
     private static final int ANSWERS_PER_EARNING = 8;
 
+    /** Or slow archives would use up a proxy's window, and hold up its other reads. */
+    private static final int MAX_WAITING_FOR_ARCHIVES = 256;
+
     private static final int REQUESTS_PER_TURN = 128;
 
     /** Under overload a proxy's actions wait here, unchecked, and its reads must not have to wait behind them. */
@@ -286,7 +289,11 @@ final class Caller extends ChannelInboundHandlerAdapter implements Asker {
     @Override
     public void readFromArchives(Ticket ticket) {
         FairScheduler.post(channel.eventLoop(), () -> {
-            archived.add(ticket);
+            if (archived.size() < MAX_WAITING_FOR_ARCHIVES) {
+                archived.add(ticket);
+            } else {
+                ticket.answer(SHED);
+            }
             update();
         });
     }
