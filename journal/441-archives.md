@@ -26,6 +26,15 @@ Now a node keeps one root for each 1,024 pages that it has dropped, and the arch
 `./commons bench workloads/long-run.json --nodes 4 --member-factor 0.1 --state-gb 0.1 --keep-mb 200 --rate-factor 0.75`, stopped after six minutes because the machine was overloaded by other work.
 At about 4.5 million actions an archive's folder had 551 MB of blocks and, for 7,632 pages, 499 MB of posts: about 122 bytes an action and 255 a post.
 
+**The disk stops growing.** `DiskBenchmark` gives one real ledger the 18 million actions of `long-run.json`, without a network, with `history = 200 MB`:
+
+| Phase | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| MB at its end | 1,020 | 1,074 | 1,184 | 1,091 | 1,067 | 1,143 |
+| Its mean | 627 | 1,077 | 1,089 | 1,103 | 1,097 | 1,107 |
+
+Within a phase it swings between 970 and 1,390 as RocksDB compacts, so two single readings can differ by more than the 15% that was asked. Of the 1,100 MB, 600 are the blocks, posts and lines that were asked for.
+
 ## What went wrong
 
 - One listed archive could have had every node hold eight answers of the greatest length, by lying in a segment's index. Long reads now go one at a time.
