@@ -192,7 +192,7 @@ export const beyondTheLimit = {
   async 'old disks everywhere'({ machines }) {
     await Promise.all(machines.map((machine) => machine.backUp()));
     await sleep(3_000);
-    await stop(machines, (machine) => machine.kill().then(() => machine.restore()));
+    await stop(machines, (machine) => machine.kill().then(() => machine.rollBack()));
     return () => machines.forEach((machine) => machine.start());
   },
 

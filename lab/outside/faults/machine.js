@@ -1,7 +1,7 @@
 // One node's process and its disk, handled as docs/OPERATING.md says.
 import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { appendFileSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
+import { appendFileSync, existsSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from 'node:fs';
 import { rm } from 'node:fs/promises';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -19,6 +19,7 @@ export class Machine {
   #isBeingKilled = false;
   #liarCommand = null;
   #passingSettings = [];
+  #lastSigned = [];
   #federation;
   #settings;
   #power;
@@ -116,6 +117,7 @@ export class Machine {
     this.pause();
     await sleep(STOPPING_MILLIS);
     await copy(this.#path('data'), this.#path('backup'));
+    this.#lastSigned = readdirSync(this.#path('')).filter((name) => name.endsWith('.signed')).map((name) => [name, readFileSync(this.#path(name))]);
     this.resume();
   }
 
@@ -128,6 +130,12 @@ export class Machine {
     await rm(this.#path('data'), { recursive: true });
     await copy(this.#path('backup'), this.#path('data'));
     await this.plugIn();
+  }
+
+  /** As if the whole machine were from the backup, so that the node cannot tell. */
+  async rollBack() {
+    await this.restore();
+    for (const [name, bytes] of this.#lastSigned) writeFileSync(this.#path(name), bytes);
   }
 
   #path(name) {

@@ -77,8 +77,9 @@ export class Recorder {
   async untilWell(node) {
     const { position } = this.client.highest;
     for (; ; await sleep(POLL_MILLIS)) {
-      const { phase, reason } = await this.client.status(node);
-      if (phase === 'serving' && reason === '' && (await this.client.read(node, 'governance', 0, position)).position >= position) return;
+      // A read alone could have been relayed.
+      const { phase, reason, position: own } = await this.client.status(node);
+      if (phase === 'serving' && reason === '' && own >= position && (await this.client.read(node, 'governance', 0, position)).position >= position) return;
     }
   }
 
