@@ -155,7 +155,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
 
     void receive(int peer, CompactEvent event) {
         if (event.epoch() == roster.epoch() && (voteFirst.isOn() || !certifier.isSuspended())) {
-            voteFirst.heard(event);
             if (event.ref().creator() == roster.creatorOf(peer)) {
                 gossip.heardFrom(event.ref().creator());
                 peers.get(peer).pushed(clock.nowMillis());
@@ -188,6 +187,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
 
     @Override
     public void arrived(int sender, CompactEvent event) {
+        voteFirst.heard(event);
         gossip.arrived(sender, event.ref());
         pacer.arrived(event, peers.get(roster.seat(event.ref().creator()).id()).roundTripMillis());
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import io.netty.channel.Channel;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
@@ -44,6 +46,17 @@ class FirstSenderTest {
     @Test
     void itGainsNothingByAnsweringAtTheLastMoment() {
         roundsResumeDespite(Dawdler::new);
+    }
+
+    /** That once reset the only clock by which a node turned to other peers, and kept four nodes crawling for five minutes. */
+    @Test
+    void norByLettingARoundPassNowAndThen() {
+        roundsResumeDespite(liar -> new Dawdler(liar) {
+            @Override
+            public boolean gagsReplica() {
+                return super.gagsReplica() && (ageMillis() < 7_000 || ageMillis() % 7_000 > 300);
+            }
+        });
     }
 
     private static void roundsResumeDespite(Function<Insider, Middleman> lie) {
@@ -100,7 +113,7 @@ class FirstSenderTest {
     }
 
     /** It does answer, seconds late, and so is the first to bring each further layer of events too. */
-    private static final class Dawdler extends FirstSender {
+    private static class Dawdler extends FirstSender {
         private record Answer(long dueMillis, Message.Pull pull) {}
 
         private final Queue<Answer> answers = new ArrayDeque<>();

@@ -47,7 +47,8 @@ final class Relay {
     private static final Problem NO_ANSWER =
             new Problem(Code.NOT_READY, "it is catching up, and its peer gave no answer that it could check");
 
-    private record Relayed(Ticket ticket, int peer, long sentNanos) {}
+    /** @param ownPosition a client that names no position must not be given a value that is older than this node's own */
+    private record Relayed(Ticket ticket, int peer, long ownPosition, long sentNanos) {}
 
     private final Ledger ledger;
     private final Host host;
@@ -75,8 +76,7 @@ final class Relay {
     }
 
     static long costBytes(Request request) {
-        return EXCHANGE_BYTES
-                + (request instanceof Request.Submit submit ? submit.action().bytes().length : 0);
+        return (long) EXCHANGE_BYTES + (request instanceof Request.Submit submit ? submit.action().bytes().length : 0);
     }
 
     /** Takes what it can of those that are fit, and returns the rest: all, unless the node lags. */
@@ -108,7 +108,7 @@ final class Relay {
                 if (request instanceof Request.Submit) {
                     ticket.acknowledge();
                 }
-                open.put(tag, new Relayed(ticket, peer, System.nanoTime()));
+                open.put(tag, new Relayed(ticket, peer, ledger.certified().header().position(), System.nanoTime()));
                 new Request.Tagged(tag, request).encode(out);
             } else {
                 rest.add(ticket);
@@ -140,7 +140,7 @@ final class Relay {
         Optional<Response> proved = Optional.empty();
         boolean hasFailed = response instanceof Problem problem && problem.code() == Code.NOT_READY;
         try {
-            proved = verified(relayed.ticket.request(), response);
+            proved = verified(relayed.ticket.request(), relayed.ownPosition, response);
         } catch (RuntimeException forged) {
             hasFailed = true;
         }
@@ -151,10 +151,10 @@ final class Relay {
     }
 
     /** That a number is used is not passed on: a liar may be hiding the action's own receipt, and the member would pay again. */
-    private Optional<Response> verified(Request request, Response response) {
+    private Optional<Response> verified(Request request, long ownPosition, Response response) {
         if (response instanceof Response.Value(Answer answer) && request instanceof Request.Read read) {
             var value = new Response.Value(new Answer(answer.proof(), verified(answer.anchor())));
-            var _ = Checks.reading(read.query(), read.minPosition(), value);
+            var _ = Checks.reading(read.query(), Math.max(read.minPosition(), ownPosition), value);
             return Optional.of(value);
         }
         if (response instanceof Response.Receipted(Receipt receipt)) {

@@ -92,6 +92,11 @@ class RelayTest implements Host, Asker {
         assertIs(Code.NOT_READY, exchange(read, new Response.Value(oldRead)));
     }
 
+    @Test
+    void norIsOneFromBeforeTheNodesOwn() {
+        assertIs(Code.NOT_READY, exchange(new Request.Read(PAYEE, 0), new Response.Value(oldRead)));
+    }
+
     private Response.Receipted receiptOf(Action action) {
         return new Response.Receipted(receipts.receipt(receipts.actionId(0).equals(action.id()) ? 0 : 1));
     }

@@ -24,12 +24,12 @@ public record ReplicaSettings(
     }
 
     public static ReplicaSettings standard(
-            int leastEventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
+            int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
         return new ReplicaSettings(
                 Rules::standard,
                 size -> Pace.of(
                         size,
-                        Math.max(leastEventMillis, Pace.usualEventMillis(size)),
+                        eventMillis > 0 ? eventMillis : Pace.usualEventMillis(size),
                         uplinkBytesPerSecond,
                         sharesChecking),
                 Memo.NONE,
