@@ -109,7 +109,11 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         buffer = new EventBuffer(
                 roster, pace, graph, tips, slowdown, peers, sendQueue, signatures, clock, counters, this);
         voteFirst = new VoteFirst(
-                certifier, graph, peers, () -> certifier.isSeated() && guard.mayBeCountedOn(), settings.mempoolBytes());
+                certifier,
+                graph,
+                peers,
+                () -> certifier.isSeated() && guard.mayBeCountedOn(),
+                settings.mempoolBytes() * 2 / 3);
         gossip = new Gossip(
                 roster,
                 graph,

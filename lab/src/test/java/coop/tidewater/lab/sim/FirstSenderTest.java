@@ -1,7 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import io.netty.channel.Channel;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
@@ -9,6 +7,7 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
+import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -76,7 +76,8 @@ final class Relay {
     }
 
     static long costBytes(Request request) {
-        return (long) EXCHANGE_BYTES + (request instanceof Request.Submit submit ? submit.action().bytes().length : 0);
+        return (long) EXCHANGE_BYTES
+                + (request instanceof Request.Submit submit ? submit.action().bytes().length : 0);
     }
 
     /** Takes what it can of those that are fit, and returns the rest: all, unless the node lags. */
@@ -108,7 +109,9 @@ final class Relay {
                 if (request instanceof Request.Submit) {
                     ticket.acknowledge();
                 }
-                open.put(tag, new Relayed(ticket, peer, ledger.certified().header().position(), System.nanoTime()));
+                open.put(
+                        tag,
+                        new Relayed(ticket, peer, ledger.certified().header().position(), System.nanoTime()));
                 new Request.Tagged(tag, request).encode(out);
             } else {
                 rest.add(ticket);

@@ -130,7 +130,10 @@ public final class Pacer {
     /** A stall must stop the graph, but no event that would help the round may be held back for long. */
     boolean isWorthMaking(Slot slot, Draft draft) {
         long now = clock.nowMillis();
-        lookMillis = now + (tips.roundAgeMillis() > STUCK_MILLIS ? SWEEP_MILLIS : Math.clamp(pace.eventMillis() / 3, 1, LOOK_MILLIS));
+        lookMillis = now
+                + (tips.roundAgeMillis() > STUCK_MILLIS
+                        ? SWEEP_MILLIS
+                        : Math.clamp(pace.eventMillis() / 3, 1, LOOK_MILLIS));
         if (slot.isWitness() && wouldSplitTheVote(slot.round())) {
             return false;
         }

@@ -23,7 +23,8 @@ public final class Tempo {
 
     public void keep(Pace pace, int rosterSize) {
         quickestMillis = pace.eventMillis();
-        slowestMillis = Math.max(Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
+        slowestMillis = Math.max(
+                Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
         eventMillis = Math.clamp(eventMillis, quickestMillis, slowestMillis);
     }
 

@@ -32,7 +32,7 @@ public final class VoteFirst {
 
     /**
      * @param mayVote false on an empty or old disk, where a node catches up first (P6)
-     * @param roomBytes for the events of the rounds that wait
+     * @param roomBytes for the events of the rounds that wait, as they travel. With their actions decoded they take four times that
      */
     public VoteFirst(Certifier certifier, Hashgraph graph, Peers peers, BooleanSupplier mayVote, long roomBytes) {
         this.roomBytes = roomBytes;
