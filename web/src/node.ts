@@ -6,7 +6,7 @@ import { prove } from "./unproved.ts";
 import type { Verifier } from "./verifier.ts";
 import { concat, Reader } from "./wire.ts";
 
-/** Room for a thousand rosters of 300 seats. A lying node could otherwise send for ever. */
+/** Room for the answers to the largest batch of reads. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
 const MAX_EVENT_CHARACTERS = 1 << 20;
 const [TAKEN] = Frame.encode({ kind: "taken", tag: 0n });
