@@ -26,3 +26,22 @@ The rest is the network's own: from an honest event to the receipt took 1,827 / 
 
 **Not built.** A look-up in place of the signature check would save that 2%, and have nodes hold actions that nobody has checked. Asking three other nodes after 400 ms "unless you have seen it" would triple
 a device's handshakes for every action of a healthy network, where the median wait is twice that.
+
+## When to hedge a stall
+
+In `liars` the tail is the clients of nodes that acknowledge and do nothing: they wait for their hedge, and then for the network. Since a late hedge is nearly free, it may come sooner.
+`./commons sim --scenario liars --nodes 300 --client library`, on the replica of 05334214, one seed. The variants changed two constants, and were not committed.
+
+| A new device waits | One that has learnt, at most | p99 of all | of those sent to an honest node | Requests for each of those |
+|---|---|---|---|---|
+| 1,000 ms | 2,000 | 2,998 | 2,195 | 1.5 |
+| 700 | 2,000 | 2,851 | 2,040 | |
+| 750 | 1,000 | 2,736 | 2,507 | 2.3 |
+| **700** | **1,000** | **2,425** | 2,097 | 2.3 |
+| 650 | 650 | 2,327 | 2,146 | 3.0 |
+
+The network's own tail differs by 400 ms from run to run, so read the gap between the two columns: 800 ms while a device may learn to wait 2 s, and about 300 when it may not.
+I had guessed that the first constant was the one that mattered. Nearly all refusals came from liars' nodes, so a refused hedge is now replaced at once.
+
+**The cost.** Among 300 healthy nodes the median wait is about 700 ms, so up to half of all actions are now hedged for nothing. With the last row's constants `phones.json` made 2.5 requests an action,
+and a node used 2.19 cores against 2.10, with no more copies and no longer waits. A phone pays for such a hedge with two handshakes.

@@ -124,6 +124,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [303](303-a-page-and-addresses-that-belong-to-nobody.md) A page that belongs to no node, and members who belong to none
 - [430](430-a-hedge-must-not-be-carried-twice.md) A hedge must not be carried twice
 - [431](431-a-device-begins-in-its-own-zone.md) A device begins in its own zone
+- [432](432-a-first-visit-after-many-rosters.md) A first visit after many rosters
 
 ## A node's processor and memory
 
