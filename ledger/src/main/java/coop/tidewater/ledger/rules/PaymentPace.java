@@ -12,6 +12,8 @@ public final class PaymentPace {
     /** The longest that batches can make a block take. */
     private static final int BURST_MICROS = 500_000;
 
+    public static final int MOST_ROWS_IN_BLOCK = BURST_MICROS / PAYMENT_MICROS;
+
     private final BlockRoom room;
     private long busyUntilMicros;
 

@@ -100,7 +100,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     void loadAhead(long[] numbers) {
         Arrays.sort(numbers);
         List<List<Touched>> slices = inSlices(numbers, slice -> {
-            prefetch(slice);
+            certified.prefetch(slice.length, i -> slice[i]);
             var loaded = new ArrayList<Touched>(slice.length);
             for (int i = 0; i < slice.length && slice[i] < count; i++) {
                 if (i == 0 || slice[i] != slice[i - 1]) {
@@ -110,10 +110,6 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             return loaded;
         });
         slices.forEach(slice -> slice.forEach(loaded -> touched.putIfAbsent(loaded.number, loaded)));
-    }
-
-    void prefetch(long[] numbers) {
-        certified.prefetch(numbers.length, i -> numbers[i]);
     }
 
     @Override

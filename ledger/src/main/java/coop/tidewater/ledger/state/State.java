@@ -4,6 +4,7 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.lines.BlockLines;
 import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.rules.PaymentPace;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -45,6 +46,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -184,10 +186,11 @@ public final class State implements Records {
 
     /** Changes nothing, but makes these actions quicker to apply. */
     public void prefetch(List<Action> actions) {
-        accounts.loadAhead(actions.stream().mapMultiToLong(State::partiesTo).toArray());
-        // A batch may name a thousand and pay none, so its recipients are only brought into the processor's cache.
-        accounts.prefetch(
-                actions.stream().mapMultiToLong(State::recipientsInBulk).toArray());
+        // Batches may name any number of recipients and pay none.
+        LongStream payees =
+                actions.stream().mapMultiToLong(State::recipientsInBulk).limit(PaymentPace.MOST_ROWS_IN_BLOCK);
+        accounts.loadAhead(LongStream.concat(actions.stream().mapMultiToLong(State::partiesTo), payees)
+                .toArray());
     }
 
     private static void partiesTo(Action action, LongConsumer parties) {
