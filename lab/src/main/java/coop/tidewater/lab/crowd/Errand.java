@@ -100,6 +100,7 @@ final class Errand implements NodeApi.Listener {
         if (!(open instanceof Open(Pursuit _, Task task, List<Runnable> _)) || timers.seconds() < wakeSeconds) {
             return;
         }
+        errands.woke(timers.seconds() - wakeSeconds);
         wakeSeconds = Double.POSITIVE_INFINITY;
         if (timers.seconds() < giveUpSeconds) {
             poll();

@@ -55,6 +55,12 @@ final class Errands {
         tally.count("retries");
     }
 
+    void woke(double lateSeconds) {
+        if (lateSeconds > 1) {
+            tally.count("retries over a second late");
+        }
+    }
+
     void ended() {
         open--;
     }

@@ -63,12 +63,22 @@ final class Loop implements Timers, Executor {
         for (int count = 0; count < MAX_TASKS_PER_TURN; count++) {
             Runnable task = inbox.poll();
             if (task == null) {
-                while (!timersByTick.isEmpty() && timersByTick.firstKey() <= now * TICKS_PER_SECOND) {
-                    timersByTick.pollFirstEntry().getValue().forEach(Runnable::run);
-                }
-                return true;
+                return fireTimers(now);
             }
             task.run();
+        }
+        return false;
+    }
+
+    /** If there are more retries than this thread can send, it is they that are late, and not first copies or answers. */
+    private boolean fireTimers(double nowSeconds) {
+        for (int count = 0; count < MAX_TASKS_PER_TURN / 8; ) {
+            if (timersByTick.isEmpty() || timersByTick.firstKey() > nowSeconds * TICKS_PER_SECOND) {
+                return true;
+            }
+            List<Runnable> due = timersByTick.pollFirstEntry().getValue();
+            due.forEach(Runnable::run);
+            count += due.size();
         }
         return false;
     }
