@@ -87,6 +87,7 @@ final class SignaturePool {
 
         private final class Attempt implements Predicate<Action> {
             private final Predicate<Action> onTrust;
+            private final boolean isHumble = !Thread.currentThread().equals(applier);
             private int index;
             private boolean isGivenUp;
 
@@ -103,6 +104,11 @@ final class SignaturePool {
                 }
                 if (isTrusted) {
                     return onTrust.test(action);
+                }
+                // Niceness alone would let this thread finish its slice, and the applier waits for a core many times a
+                // block.
+                if (isHumble) {
+                    Thread.yield();
                 }
                 boolean isGood = action.verifies(network);
                 if (isGood && place == goodActions) {
@@ -126,6 +132,8 @@ final class SignaturePool {
 
     /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
     private final Semaphore turns;
+
+    private volatile @Nullable Thread applier;
 
     SignaturePool(Hash network, SpotChecker spotChecker, Executor threads, int threadCount) {
         this.network = network;
@@ -175,6 +183,7 @@ final class SignaturePool {
      * if every node that is short of time turned to the same oldest events, each of those would be checked by all.
      */
     List<CheckedEvent> finish(List<Event> events, Roster roster) {
+        applier = Thread.currentThread();
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
                 check(event, roster, 0, () -> {});

@@ -313,9 +313,10 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         counters.add(Mark.EVENTS_STALE, graph.staleEvents() - staleEvents);
         coinFlips = graph.coinFlips();
         staleEvents = graph.staleEvents();
-        for (OrderedRound round : graph.takeOrdered()) {
+        List<OrderedRound> rounds = graph.takeOrdered();
+        vouching.tick(rounds);
+        for (OrderedRound round : rounds) {
             counters.add(graph.wasDecidedLate(round.round()) ? Mark.ROUNDS_DECIDED_LATE : Mark.ROUNDS_DECIDED);
-            vouching.ordered(round);
             certifier.ordered(round);
             for (Event event : round.events()) {
                 if (event.creator() == self) {

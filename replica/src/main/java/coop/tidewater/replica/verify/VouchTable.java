@@ -14,15 +14,17 @@ final class VouchTable {
     /** An event with items, and what has been done about their signatures. */
     static final class Case {
         final Event event;
-        int vouchers;
-        /** Those that come between its creator and this node on the ring, the creator included. */
-        int nearerVouchers;
+        /** On the ring, from its creator to this node. The nearer vouchers are within these, the creator included. */
+        final int steps;
 
+        int vouchers;
+        int nearerVouchers;
         boolean isChecked;
         long orderedRound = Long.MAX_VALUE;
 
-        Case(Event event) {
+        Case(Event event, int steps) {
             this.event = event;
+            this.steps = steps;
         }
     }
 

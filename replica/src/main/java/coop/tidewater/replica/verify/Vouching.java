@@ -1,6 +1,7 @@
 package coop.tidewater.replica.verify;
 
 import static coop.tidewater.replica.Tuning.DUTY_MILLIS;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.PACE_SLACK;
 import static coop.tidewater.replica.Tuning.SHORTFALL_WEIGHT;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -27,7 +28,6 @@ import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * the nodes between the two have lately vouched for them. So when vouchers die, lag or keep silent, the next step in.
  */
 public final class Vouching {
-
     private static final int MAX_SHORTFALLS = 4 * SHORTFALL_WEIGHT;
 
     private record Waiting(int voucher, Vouch vouch, long arrivedMillis) {}
@@ -59,15 +58,14 @@ public final class Vouching {
     private final int self;
     private final TreeMap<Long, VouchTable> tablesByRound = new TreeMap<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-
+    private final ArrayDeque<Case> ordered = new ArrayDeque<>();
     private final List<TokenBucket> vouchedSlots;
     private final double vouchedSlotsPerSecond;
     private final List<EventRef> foundGood = new ArrayList<>();
 
-    /** The creators whose events others are seen to check. */
-    private final BitSet relieved = new BitSet();
+    /** For each creator. Afterwards others are seen to check its events. */
+    private final long[] onDutyUntilMillis;
 
-    private final long[] neededMillis;
     private final int[] shortfalls;
     private @Nullable EventRef newestOwn;
 
@@ -94,10 +92,10 @@ public final class Vouching {
         this.vouchedSlots =
                 Stream.generate(TokenBucket::new).limit(roster.size()).toList();
         this.vouchedSlotsPerSecond = PACE_SLACK * roster.size() * 1000.0 / pace.eventMillis();
-        this.neededMillis = new long[roster.size()];
+        this.onDutyUntilMillis = new long[roster.size()];
         this.shortfalls = new int[roster.size()];
         Arrays.fill(shortfalls, MAX_SHORTFALLS);
-        Arrays.fill(neededMillis, Long.MIN_VALUE / 2);
+        Arrays.fill(onDutyUntilMillis, Long.MAX_VALUE);
     }
 
     /** This node checked the items as they came in. */
@@ -110,9 +108,9 @@ public final class Vouching {
             effects.trust(event, roster);
             return;
         }
-        var opened = new Case(event);
+        var opened = new Case(event, Math.floorMod(self - event.creator(), roster.size()));
         // An event of a certified round was nearly always applied with it, as after a restart.
-        if (!relieved.get(event.creator()) && event.round() > certifier.certifiedRound()) {
+        if (clock.nowMillis() < onDutyUntilMillis[event.creator()] && event.round() > certifier.certifiedRound()) {
             check(opened);
         }
         // Nobody can vouch for a later fork, which is checked when it is applied, if not before.
@@ -138,12 +136,7 @@ public final class Vouching {
     private void check(Case open) {
         open.isChecked = true;
         counters.add(Mark.ITEMS_CHECKED, open.event.payload().count());
-        long steps = stepsOnRing(open.event.creator(), self);
-        effects.check(open.event, roster, clock.nowMillis() + steps * STALL_MILLIS / roster.size());
-    }
-
-    private int stepsOnRing(int from, int to) {
-        return to >= from ? to - from : to - from + roster.size();
+        effects.check(open.event, roster, clock.nowMillis() + (long) open.steps * STALL_MILLIS / roster.size());
     }
 
     /** The deciding vouch also calls off this node's own check, if that is still waiting its turn. */
@@ -152,8 +145,7 @@ public final class Vouching {
         if (open == null) {
             return;
         }
-        open.nearerVouchers +=
-                stepsOnRing(Slot.creatorOf(slot), voucher) < stepsOnRing(Slot.creatorOf(slot), self) ? 1 : 0;
+        open.nearerVouchers += Math.floorMod(voucher - Slot.creatorOf(slot), roster.size()) < open.steps ? 1 : 0;
         if (++open.vouchers == roster.tolerated() + 1 && open.orderedRound > certifier.appliedRound()) {
             counters.add(
                     Mark.ITEMS_TRUSTED,
@@ -188,10 +180,9 @@ public final class Vouching {
                                 Math.max(vouch.slots().length, roster.size() / 2),
                                 clock.nowMillis(),
                                 vouchedSlotsPerSecond,
-                                vouchedSlotsPerSecond * STUCK_MILLIS / 1000)) {
-            if (!count(voucher, vouch)) {
-                waiting.addLast(new Waiting(voucher, vouch, clock.nowMillis()));
-            }
+                                vouchedSlotsPerSecond * STUCK_MILLIS / 1000)
+                && !count(voucher, vouch)) {
+            waiting.addLast(new Waiting(voucher, vouch, clock.nowMillis()));
         }
     }
 
@@ -227,30 +218,39 @@ public final class Vouching {
         return true;
     }
 
-    /** Each of these events that is not trusted by now must be checked. */
-    public void ordered(OrderedRound round) {
-        countWaiting();
-        for (Event event : round.events()) {
-            Case open = caseOf(event.ref());
-            if (open == null) {
-                continue;
+    /**
+     * An event that is not trusted when the ledger is about to apply it must be checked. A ledger that lags thus gives the
+     * vouchers more time, just when they need it and nobody has processor time to spare.
+     */
+    public void tick(List<OrderedRound> newlyOrdered) {
+        for (OrderedRound round : newlyOrdered) {
+            countWaiting();
+            for (Event event : round.events()) {
+                if (caseOf(event.ref()) instanceof Case open) {
+                    open.orderedRound = round.round();
+                    ordered.add(open);
+                }
             }
-            open.orderedRound = round.round();
-            if (open.vouchers <= roster.tolerated() && !open.isChecked) {
-                counters.add(Mark.ITEMS_CHECKED_LATE, event.payload().count());
+        }
+        long dueRound = Math.max(certifier.appliedRound() + FRESH_ROUNDS, graph.floor());
+        while (!ordered.isEmpty() && ordered.peek().orderedRound <= dueRound) {
+            Case open = ordered.remove();
+            if (open.vouchers <= roster.tolerated()
+                    && !open.isChecked
+                    && open.orderedRound > certifier.appliedRound()) {
+                counters.add(Mark.ITEMS_CHECKED_LATE, open.event.payload().count());
                 check(open);
             }
-            reviewDuty(event.creator(), open.nearerVouchers < Vouch.vouchersWanted(roster));
+            reviewDuty(open.event.creator(), open.nearerVouchers < Vouch.vouchersWanted(roster));
         }
     }
 
     private void reviewDuty(int creator, boolean isShort) {
         shortfalls[creator] = Math.clamp(shortfalls[creator] + (isShort ? SHORTFALL_WEIGHT : -1), 0, MAX_SHORTFALLS);
         if (!isShared || creator == self || (isShort && shortfalls[creator] > SHORTFALL_WEIGHT * 2)) {
-            relieved.clear(creator);
-            neededMillis[creator] = clock.nowMillis();
-        } else if (clock.nowMillis() - neededMillis[creator] > DUTY_MILLIS) {
-            relieved.set(creator);
+            onDutyUntilMillis[creator] = Long.MAX_VALUE;
+        } else {
+            onDutyUntilMillis[creator] = Math.min(onDutyUntilMillis[creator], clock.nowMillis() + DUTY_MILLIS);
         }
     }
 }
