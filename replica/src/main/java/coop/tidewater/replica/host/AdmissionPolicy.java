@@ -8,7 +8,7 @@ import java.util.Map;
  * have another refused.
  *
  * @param node {@link Submission#TAKEN}, unless the node takes nobody's actions
- * @param isSwamped the network is overloaded and first copies have waited long, so every repeat is refused
+ * @param isSwamped the network is overloaded, and either its events are full or first copies have waited long, so every repeat is refused
  * @param accounts if an account is here, it has a line of its own, and only a full co-op can overrule that
  */
 public record AdmissionPolicy(
@@ -22,7 +22,11 @@ public record AdmissionPolicy(
         LATE,
 
         /** It holds as much memory as it may. */
-        FULL
+        FULL;
+
+        public static Pressure max(Pressure one, Pressure other) {
+            return one.compareTo(other) > 0 ? one : other;
+        }
     }
 
     public Submission judge(IncomingAction action) {

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.host;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +63,14 @@ public final class FairQueue<T> {
 
     /** All paths in one queue must be equally long. */
     public void add(List<FairShare> path, T item) {
+        lengthen(path).addLast(item);
+    }
+
+    public void addFirst(List<FairShare> path, T item) {
+        lengthen(path).addFirst(item);
+    }
+
+    private ArrayDeque<T> lengthen(List<FairShare> path) {
         if (arrivals - sweptArrivals >= ARRIVALS_PER_SWEEP) {
             sweptArrivals = arrivals;
             sweep(root);
@@ -72,7 +81,7 @@ public final class FairQueue<T> {
             node = child(node, share);
             node.size++;
         }
-        node.line.addLast(item);
+        return node.line;
     }
 
     /** Takes the next item from a queue that is not empty. The caller is to charge its path. */
@@ -121,9 +130,11 @@ public final class FairQueue<T> {
         }
     }
 
-    /** Shows the oldest item of every line. */
-    public void forEachHead(Consumer<T> visitor) {
-        forEachHead(root, visitor);
+    /** The oldest item of every line. */
+    public List<T> heads() {
+        var heads = new ArrayList<T>();
+        forEachHead(root, heads::add);
+        return heads;
     }
 
     private void forEachHead(Node<T> node, Consumer<T> visitor) {

@@ -3,7 +3,6 @@ package coop.tidewater.replica.mempool;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
@@ -11,15 +10,11 @@ import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 
 /**
  * Where actions wait when the network has more than it can do. They leave no faster than ordered work is applied, so the
@@ -35,21 +30,19 @@ final class Backlog {
 
     private static final FairShare MINOR = FairShare.equal("minor");
 
+    final ReleaseWindow window = new ReleaseWindow();
     private final FairQueue<Outgoing> lines = new FairQueue<>();
     private final SequencedSet<Outgoing> byAge = new LinkedHashSet<>();
-
-    /** They have had their turn, and were lost on the way. */
-    private final ArrayDeque<Outgoing> putBack = new ArrayDeque<>();
-
     private final Map<Integer, Long> costByCoop = new HashMap<>();
     private final Map<Long, Long> costByAccount = new HashMap<>();
-    private final Map<Long, Integer> coopsOfBulkSenders = new HashMap<>();
-    private final ReleaseWindow window = new ReleaseWindow();
     private final long budgetBytes;
     private long heldBytes;
 
     /** How much more has left by age than by shares. */
     private long leadOfAge;
+
+    /** How long actions have lately waited before they came here. What has come since is not yet held. */
+    private long doorMillis;
 
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
 
@@ -66,18 +59,15 @@ final class Backlog {
     }
 
     boolean isEmpty() {
-        return lines.isEmpty() && putBack.isEmpty();
+        return lines.isEmpty();
     }
 
     /** The action counts against its shares until it is {@linkplain #settled settled}. */
     Outgoing add(IncomingAction action, long nowMillis) {
-        boolean isBulk = hold(action, action.cost()) > MODEST_BYTES;
-        if (isBulk) {
-            coopsOfBulkSenders.put(action.account(), action.coop());
-        }
-        var outgoing = new Outgoing(action, isBulk, nowMillis);
+        var outgoing = new Outgoing(action, hold(action, action.cost()) > MODEST_BYTES, nowMillis);
         lines.add(pathOf(outgoing), outgoing);
         byAge.add(outgoing);
+        doorMillis = Math.max(doorMillis - 1, action.waitedMillis());
         return outgoing;
     }
 
@@ -86,30 +76,22 @@ final class Backlog {
         outgoing.isSettled = true;
         uncharge(outgoing);
         if (!byAge.contains(outgoing)) {
-            release(outgoing.action);
+            hold(outgoing.action, -outgoing.action.cost());
         }
     }
 
     /** It goes first, but through the window: at an epoch's end that is a second or two of the whole network's actions. */
     void putBack(Outgoing outgoing) {
-        uncharge(outgoing);
-        outgoing.hasHadTurn = true;
-        putBack.add(outgoing);
-    }
-
-    void slowDown() {
-        window.limit();
+        if (!outgoing.isSettled) {
+            uncharge(outgoing);
+            lines.addFirst(pathOf(outgoing), outgoing);
+            byAge.addFirst(outgoing);
+        }
     }
 
     private void uncharge(Outgoing outgoing) {
         window.released(outgoing.isCharged ? -outgoing.action.cost() : 0);
         outgoing.isCharged = false;
-    }
-
-    private void release(IncomingAction action) {
-        if (hold(action, -action.cost()) <= MODEST_BYTES) {
-            coopsOfBulkSenders.remove(action.account());
-        }
     }
 
     /** Returns what the account now holds. */
@@ -129,19 +111,11 @@ final class Backlog {
                 : List.of(copy, coop, MAJOR, MAJOR);
     }
 
-    /** Whether an action waits, and the window lets it go. */
-    boolean hasDue(long nowMillis) {
-        return !isEmpty() && window.isOpen(nowMillis);
-    }
-
     Outgoing remove() {
-        if (!putBack.isEmpty()) {
-            return putBack.remove();
-        }
         Outgoing next = leadOfAge < 0 ? lines.remove(pathOf(byAge.getFirst())) : lines.remove();
         byAge.remove(next);
         if (next.isSettled) {
-            release(next.action);
+            hold(next.action, -next.action.cost());
         }
         return next;
     }
@@ -149,61 +123,42 @@ final class Backlog {
     /** For an action that was removed and is to be carried. One that another node has brought already costs nothing. */
     void charge(Outgoing outgoing) {
         long cost = outgoing.action.cost();
-        if (!outgoing.hasHadTurn) {
-            boolean wasByAge = leadOfAge < 0;
-            leadOfAge += wasByAge ? cost : -cost;
-            lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
-        }
+        boolean wasByAge = leadOfAge < 0;
+        leadOfAge += wasByAge ? cost : -cost;
+        lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
         window.released(cost);
         outgoing.isCharged = true;
-    }
-
-    /** @param meanServed the cost that the mean node gets ordered in a second */
-    void review(long nowMillis, long lagMillis, double meanServed) {
-        var heads = new ArrayList<Outgoing>();
-        lines.forEachHead(heads::add);
-        long oldestMillis = heads.stream()
-                .filter(head -> !head.isBulk)
-                .mapToLong(head -> head.queuedMillis - head.action.waitedMillis())
-                .min()
-                .orElse(nowMillis);
-        long spanMillis = SLOW_MILLIS + (byAge.isEmpty() ? 0 : nowMillis - byAge.getFirst().queuedMillis);
-        window.steer(nowMillis, lagMillis, nowMillis - oldestMillis, heldBytes, spanMillis, meanServed);
-        boolean isSwamped = window.isLimited() && nowMillis - oldestMillis > STUCK_MILLIS;
-        admission = newAdmission(
-                isSwamped,
-                heads.stream()
-                        .filter(head -> nowMillis - head.queuedMillis > LATE_MILLIS)
-                        .toList());
     }
 
     /**
      * A share may hold only as much as its parent has left (Choudhury and Hahne's dynamic threshold). So the greedy get
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
-    private AdmissionPolicy newAdmission(boolean isSwamped, List<Outgoing> lateHeads) {
+    void review(long nowMillis, ReleaseWindow.Load load) {
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();
-        Set<Long> lateSenders = new HashSet<>();
-        for (Outgoing head : lateHeads) {
+        var accounts = new HashMap<Long, Pressure>();
+        long waitedMillis = 0;
+        for (Outgoing head : lines.heads()) {
+            IncomingAction action = head.action;
+            Pressure pressure = nowMillis - head.queuedMillis > LATE_MILLIS ? Pressure.LATE : Pressure.NONE;
             if (head.isBulk) {
-                lateSenders.add(head.action.account());
+                long roomBytes = freeBytes - costByCoop.getOrDefault(action.coop(), 0L);
+                boolean isFull = costByAccount.getOrDefault(action.account(), 0L) >= roomBytes;
+                accounts.merge(action.account(), isFull ? Pressure.FULL : pressure, Pressure::max);
             } else {
-                coops.put(head.action.coop(), Pressure.LATE);
+                waitedMillis = Math.max(waitedMillis, nowMillis - head.queuedMillis + action.waitedMillis());
+                coops.merge(action.coop(), pressure, Pressure::max);
             }
         }
-        costByCoop.forEach((coop, held) -> {
-            if (held >= freeBytes) {
-                coops.put(coop, Pressure.FULL);
-            }
-        });
-        var accounts = new HashMap<Long, Pressure>();
-        coopsOfBulkSenders.forEach((account, coop) -> {
-            boolean isFull = costByAccount.getOrDefault(account, 0L) >= freeBytes - costByCoop.getOrDefault(coop, 0L);
-            accounts.put(
-                    account, isFull ? Pressure.FULL : lateSenders.contains(account) ? Pressure.LATE : Pressure.NONE);
-        });
-        return new AdmissionPolicy(
+        costByCoop.forEach(
+                (coop, held) -> coops.merge(coop, held >= freeBytes ? Pressure.FULL : Pressure.NONE, Pressure::max));
+        coops.values().removeIf(Pressure.NONE::equals);
+        long oldestMillis = isEmpty() ? 0 : Math.max(waitedMillis, nowMillis - byAge.getFirst().queuedMillis);
+        long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
+        window.steer(nowMillis, load, waitedMillis, heldBytes, spanMillis);
+        boolean isSwamped = window.isLimited() && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
+        admission = new AdmissionPolicy(
                 freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, isSwamped, coops, accounts);
     }
 }

@@ -134,7 +134,6 @@ public final class Mempool {
     public void settle(Item item) {
         Outgoing outgoing = unsettled.remove(item);
         if (outgoing != null) {
-
             backlog.settled(outgoing);
             uplink.answeredClient();
         }
@@ -168,7 +167,6 @@ public final class Mempool {
 
     public void admitted(Peer creator, Event event) {
         uplink.sawPayload(event.payload());
-
         if (creator.id != peers.self()) {
             seen.note(event.payload());
             forwarder.admitted(creator, event.payload());
@@ -179,9 +177,9 @@ public final class Mempool {
     public void sendAllAgain() {
         seen.forget();
         behindRound = 0;
-        backlog.slowDown();
-        passed.forEach(backlog::putBack);
-        inGraph.forEach(backlog::putBack);
+        backlog.window.limit();
+        inGraph.reversed().forEach(backlog::putBack);
+        passed.reversed().forEach(backlog::putBack);
         passed.clear();
         inGraph.clear();
         forwarder.recallAll();
@@ -194,7 +192,10 @@ public final class Mempool {
         if (now >= reviewMillis) {
             reviewMillis = now + SWEEP_MILLIS / 2;
             long lagMillis = view.lagMillis().getAsLong();
-            backlog.review(now, lagMillis, uplink.meanActionsPerSecond() * IncomingAction.OVERHEAD_BYTES);
+            backlog.review(
+                    now,
+                    new ReleaseWindow.Load(
+                            lagMillis, uplink.fullness(), uplink.meanActionsPerSecond(), uplink.eventMillis()));
             forwarder.review(view);
             behindRound = view.isBehind() ? view.round() : behindRound;
             findLost(view.certifiedRound(), lagMillis);
@@ -230,7 +231,7 @@ public final class Mempool {
 
     /** The next action that needs carrying, if the window lets one go. */
     private @Nullable Outgoing next() {
-        while (!again.isEmpty() || backlog.hasDue(clock.nowMillis())) {
+        while (!again.isEmpty() || (!backlog.isEmpty() && backlog.window.isOpen(clock.nowMillis()))) {
             Outgoing next = again.isEmpty() ? backlog.remove() : again.removeFirst();
             if (next.isSettled) {
                 continue;

@@ -32,7 +32,6 @@ final class Outgoing {
     /** It has counted against its share and the window. */
     boolean isCharged;
 
-    boolean hasHadTurn;
     boolean isSettled;
 
     Outgoing(IncomingAction action, boolean isBulk, long queuedMillis) {

@@ -4,6 +4,7 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
+import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.TokenBucket;
 
 /**
@@ -12,7 +13,10 @@ import coop.tidewater.replica.host.TokenBucket;
  * their queues move alike, and together they are one queue, however uneven their clients are.
  */
 final class ReleaseWindow {
-    private static final double UNLIMITED = Double.POSITIVE_INFINITY;
+    /** The network's, as every node sees it. See {@link Mempool.View} and {@link Uplink}. */
+    record Load(long lagMillis, double fullness, double meanActionsPerSecond, int eventMillis) {}
+
+    private static final double UNLIMITED = 16;
 
     private final TokenBucket pace = new TokenBucket();
     private double seconds = UNLIMITED;
@@ -46,21 +50,25 @@ final class ReleaseWindow {
     /**
      * @param waitedMillis by modest senders. The longer, the more lag a node puts up with, so that others give way to it.
      * @param held the cost of all that is not settled, which came within {@code spanMillis}
-     * @param meanServed in a second, at the mean node. A node with less demand is not held back for the others' sake.
      */
-    void steer(long nowMillis, long lagMillis, long waitedMillis, long held, long spanMillis, double meanServed) {
+    void steer(long nowMillis, Load load, long waitedMillis, long held, long spanMillis) {
         long elapsedMillis = Math.min(nowMillis - steeredMillis, LATE_MILLIS);
-        double excess = lagMillis / (LATE_MILLIS * (0.5 + Math.sqrt((double) waitedMillis / STUCK_MILLIS))) - 1;
-        idleMillis = excess > -0.5 ? 0 : idleMillis + (lagMillis == 0 ? elapsedMillis : 0);
-        // Gently, since lag shows a second late. And no cut before the last has taken effect, or a stall would shut it.
-        double doublingsPerSecond = -Math.min(excess, underWay < window ? 1 : 0) / 6;
-        // Briskly once the ledgers have been idle for much of the backlog's age: it was a hiccup, or they have warmed
-        // up.
-        seconds *= isLimited()
-                ? Math.pow(2, (doublingsPerSecond + 4.0 * idleMillis / spanMillis) * elapsedMillis / 1000)
-                : 1;
-        seconds = !isLimited() && lagMillis > 2 * LATE_MILLIS ? 1 : seconds > 16 ? UNLIMITED : seconds;
-        window = Math.max(Math.min(seconds, 16) * 1000 * held / spanMillis, Math.max(meanServed, MODEST_BYTES));
+        double targetMillis = LATE_MILLIS * (0.5 + Math.sqrt((double) waitedMillis / STUCK_MILLIS));
+        double excess = Math.max(load.lagMillis / targetMillis - 1, 4 * (load.fullness - 1));
+        idleMillis = excess > -0.5 ? 0 : idleMillis + (load.lagMillis == 0 ? elapsedMillis : 0);
         steeredMillis = nowMillis;
+        if (isLimited()) {
+            // Gently, since lag shows a second late. No cut before the last has taken effect, or a stall would shut it.
+            double gentle = -Math.min(excess, underWay < window ? 1 : 0) / 6;
+            // Briskly once the ledgers have idled for much of the backlog's age: it was a hiccup, or they have warmed
+            // up.
+            seconds *= Math.pow(2, (gentle + 4.0 * idleMillis / spanMillis) * elapsedMillis / 1000);
+        } else if (load.lagMillis > (load.fullness > 1 ? 1 : 2) * LATE_MILLIS) {
+            seconds = 0.7 + 4 * load.eventMillis / 1000.0; // About half of the demand, by the time that ordering takes.
+        }
+        // A node with far less demand than the mean one gets served is not held back for the others' sake.
+        window = Math.max(
+                seconds * 1000 * held / spanMillis,
+                MODEST_BYTES + load.meanActionsPerSecond * IncomingAction.OVERHEAD_BYTES / 2);
     }
 }

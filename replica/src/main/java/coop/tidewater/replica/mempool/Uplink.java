@@ -97,8 +97,13 @@ public final class Uplink {
 
     /** There is no point in forwarding to peers that are just as busy, so it is always somewhat above the mean. */
     private double comfortableShare() {
+        return Math.clamp(fullness() * PAYLOAD_SHARE, COMFORTABLE_SHARE, PAYLOAD_SHARE);
+    }
+
+    /** Above 1, the mean event is too full to have room for a busy node's actions. */
+    double fullness() {
         double meanShare = networkBytes.perSecond(clock.nowMillis()) / (double) creators / perSecond(1);
-        return Math.clamp((1 + COMFORTABLE_SHARE) * meanShare, COMFORTABLE_SHARE, PAYLOAD_SHARE);
+        return (1 + COMFORTABLE_SHARE) * meanShare / PAYLOAD_SHARE;
     }
 
     /** Only this node can answer its clients, while any can carry their actions. So with more than most it carries less. */

@@ -49,7 +49,7 @@ class BacklogTest {
     void aLateLineRefusesItsOwnRepeatsAndNothingElse() {
         IntStream.range(0, 100).forEach(_ -> offer(action(1, 0, PAYMENT_BYTES, false)));
         accountsOfNext(50);
-        backlog.review(1_000, 0, 0);
+        backlog.review(1_000, lagging(0));
 
         assertThat(refusedOf(2_000, 1, false)).isZero();
         assertThat(refusedOf(2_000, 1, true)).isEqualTo(2_000);
@@ -60,10 +60,10 @@ class BacklogTest {
     @Test
     void everyRepeatIsRefusedOnlyWhileTheLedgersLagAndFirstCopiesHaveWaitedLong() {
         offer(action(1, 1, PAYMENT_BYTES, false));
-        backlog.review(3_000, 0, 0);
+        backlog.review(3_000, lagging(0));
         assertThat(refusedOf(1, 2, true)).isZero();
 
-        backlog.review(3_050, 1_000, 0);
+        backlog.review(3_050, lagging(1_000));
         assertThat(refusedOf(1, 2, true)).isOne();
         assertThat(refusedOf(1, 2, false)).isZero();
     }
@@ -71,12 +71,12 @@ class BacklogTest {
     @Test
     void whatAnEpochLeftUnorderedGoesFirstButNotAllAtOnce() {
         IntStream.range(0, 2_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
-        Stream.generate(this::next).limit(1_999).toList().forEach(backlog::putBack);
-        backlog.slowDown();
-        backlog.review(nowMillis, 0, 0);
+        Stream.generate(this::next).limit(1_999).toList().reversed().forEach(backlog::putBack);
+        backlog.window.limit();
+        backlog.review(nowMillis, lagging(0));
 
         var sent = new ArrayList<Long>();
-        while (backlog.hasDue(nowMillis)) {
+        while (backlog.window.isOpen(nowMillis)) {
             sent.add(next().action.account());
         }
 
@@ -96,13 +96,17 @@ class BacklogTest {
         for (int post = 0; post < 200; post++) {
             backlog.settled(backlog.add(action(1, 0, POST_BYTES, false), nowMillis));
         }
-        backlog.review(nowMillis, 0, 0);
+        backlog.review(nowMillis, lagging(0));
         assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.OVER_SHARE);
 
         while (!backlog.isEmpty()) {
             backlog.remove();
         }
         assertThat(backlog.heldBytes()).isZero();
+    }
+
+    private static ReleaseWindow.Load lagging(long millis) {
+        return new ReleaseWindow.Load(millis, 0, 0, 100);
     }
 
     private long refusedOf(int count, long account, boolean isRepeat) {
@@ -130,7 +134,7 @@ class BacklogTest {
         Submission verdict = backlog.admission().judge(action);
         if (verdict == Submission.TAKEN) {
             backlog.add(action, nowMillis);
-            backlog.review(nowMillis, 0, 0);
+            backlog.review(nowMillis, lagging(0));
         }
         return verdict;
     }

@@ -75,11 +75,10 @@ class ReleaseWindowTest {
             lags.accept(lagMillis());
             window.steer(
                     nowMillis,
-                    lagMillis(),
+                    new ReleaseWindow.Load(lagMillis(), 0, 0, ORDERING_MILLIS / 7),
                     0,
                     COST * (waiting + orderedMillis.size()),
-                    1_000 + waiting / offeredPerMilli,
-                    0);
+                    1_000 + waiting / offeredPerMilli);
         }
         return lags;
     }
