@@ -129,7 +129,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
         pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, sendQueue.link(), clock);
         creator = certifier.isSeated()
-                ? new EventCreator(self, pace, graph, tips, certifier, guard, pacer, durability, counters, this)
+                ? new EventCreator(
+                        self, pace, graph, tips, certifier, mempool, guard, pacer, durability, counters, this)
                 : null;
     }
 
@@ -225,16 +226,6 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
     @Override
     public void caughtForking(ForkProof proof) {
         forks.caught(proof);
-    }
-
-    @Override
-    public boolean hasPayload() {
-        return mempool.hasPayload();
-    }
-
-    @Override
-    public Payload takePayload(int maxBytes) {
-        return mempool.take(maxBytes);
     }
 
     @Override

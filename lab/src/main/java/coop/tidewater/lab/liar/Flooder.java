@@ -89,7 +89,7 @@ public final class Flooder implements Middleman {
                         newest.epoch(),
                         seen.stream().map(Event::ref).map(EventRequest::exactly).toList());
             case BATCHES ->
-                new Message.ForwardBatch(random.nextInt(1000), List.of(any(items), any(items), items.getLast()));
+                new Message.ForwardBatch(random.nextInt(1000), List.of(any(items), any(items), items.getLast()), false);
             case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE) : status(newest);
             case VOUCHES ->
                 Vouch.of(newest.epoch(), seen.stream().map(Event::ref).toList());
@@ -133,9 +133,9 @@ public final class Flooder implements Middleman {
         return switch (random.nextInt(5)) {
             case 0 -> CompactEvent.whole(forged);
             case 1 -> new Message.ForkAlert(proof);
-            case 2 -> new Message.ForwardBatch(0, List.of(proof.toItem()));
+            case 2 -> new Message.ForwardBatch(0, List.of(proof.toItem()), false);
             case 3 -> new Message.ForkAlert(ownForkBlamedOn(victim));
-            default -> new Message.ForwardBatch(0, List.of(any(items), Forger.withBadSignature(any(items))));
+            default -> new Message.ForwardBatch(0, List.of(any(items), Forger.withBadSignature(any(items))), false);
         };
     }
 

@@ -42,7 +42,7 @@ final class PlayedGossip {
         for (int from = 0; from < actions.size(); from += BATCH_ITEMS) {
             List<Item> items = actions.subList(from, Math.min(actions.size(), from + BATCH_ITEMS));
             if (random.nextInt(nodes.size() + 1) == 0) {
-                var batch = new Message.ForwardBatch(++batchNumber, List.copyOf(items));
+                var batch = new Message.ForwardBatch(++batchNumber, List.copyOf(items), false);
                 offered.put(batch.number(), batch);
                 offered.remove(batch.number() - REMEMBERED_BATCHES);
                 anyNode().send(batch);

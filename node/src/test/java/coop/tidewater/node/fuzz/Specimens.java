@@ -116,7 +116,7 @@ final class Specimens {
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),
                         new Message.Inventory(0, Event.slotsOf(event.parents())),
                         new Message.Echo(1),
-                        new Message.ForwardBatch(1, event.payload().items()),
+                        new Message.ForwardBatch(1, event.payload().items(), false),
                         new Message.Declined(1),
                         new Message.Share(2, 1, NO_SIGNATURE),
                         new Message.AskBlock(1, true),

@@ -50,7 +50,7 @@ import org.junit.jupiter.api.Timeout;
 class MeshTest {
     private static final Hash NETWORK = Hash.of(new byte[] {1});
     private static final Message LARGE =
-            new Message.ForwardBatch(0, Collections.nCopies(64, new Item(new byte[Item.MAX_BYTES])));
+            new Message.ForwardBatch(0, Collections.nCopies(64, new Item(new byte[Item.MAX_BYTES])), false);
 
     private final List<Peer> peers = new ArrayList<>();
     private final Peer zero = new Peer(0);

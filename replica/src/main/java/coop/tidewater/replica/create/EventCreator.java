@@ -13,6 +13,7 @@ import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.mempool.Mempool;
 import coop.tidewater.replica.wire.EventLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,11 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes this node's events: it chooses their parents, and asks the {@link Pacer} when, and the {@link DoubleSignGuard} whether. */
 public final class EventCreator {
-    /** What the rest of the replica gives an event, and does with it. */
+    /** What the rest of the replica does with an event. */
     public interface Host {
-        boolean hasPayload();
-
-        Payload takePayload(int maxBytes);
 
         Event sign(Slot slot, List<EventRef> parents, Payload payload);
 
@@ -39,6 +37,7 @@ public final class EventCreator {
     private final Hashgraph graph;
     private final Tips tips;
     private final Certifier certifier;
+    private final Mempool mempool;
     private final DoubleSignGuard guard;
     private final Pacer pacer;
     private final Durability durability;
@@ -57,6 +56,7 @@ public final class EventCreator {
             Hashgraph graph,
             Tips tips,
             Certifier certifier,
+            Mempool mempool,
             DoubleSignGuard guard,
             Pacer pacer,
             Durability durability,
@@ -67,6 +67,7 @@ public final class EventCreator {
         this.graph = graph;
         this.tips = tips;
         this.certifier = certifier;
+        this.mempool = mempool;
         this.guard = guard;
         this.pacer = pacer;
         this.durability = durability;
@@ -86,12 +87,12 @@ public final class EventCreator {
             host.publish(unsynced);
             unsynced = null;
         }
-        long lookMillis = pacer.nextLookMillis(host.hasPayload(), certifier.backlogBlocks());
+        long lookMillis = pacer.nextLookMillis(mempool.hasPayload(), certifier.backlogBlocks());
         if (nowMillis < lookMillis) {
             return lookMillis;
         }
         createIfOfUse(new Situation(nowMillis, graph.highestRound(), isCurrent));
-        return pacer.nextLookMillis(host.hasPayload(), certifier.backlogBlocks());
+        return pacer.nextLookMillis(mempool.hasPayload(), certifier.backlogBlocks());
     }
 
     private void createIfOfUse(Situation now) {
@@ -148,7 +149,7 @@ public final class EventCreator {
                 && !pacer.isSlowedDown()
                 && slot.index() < EventLimits.FREE_EVENTS_PER_ROUND
                 && slot.round() >= certifier.certifiedRound();
-        Payload payload = mayCarry ? host.takePayload(EventLimits.maxPayloadBytes(chosenSlots.length)) : Payload.EMPTY;
+        Payload payload = mayCarry ? mempool.take(EventLimits.maxPayloadBytes(chosenSlots.length)) : Payload.EMPTY;
         Event event = host.sign(slot, parents, payload);
         parents.forEach(parent -> chosenSlots[parent.creator()] = parent.packedSlot());
         unsynced = event;

@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
@@ -191,15 +192,11 @@ public final class EventBuffer {
 
     private boolean isSigned(int sender, CompactEvent event) {
         Seat creator = roster.seat(event.ref().creator());
+        Signature signature = event.signed().signature();
         return event.isKnownToBeSignedBy(creator.nodeKey())
                 || isSound(
                         sender,
-                        signatures
-                                .signer()
-                                .isEventSignedBy(
-                                        creator,
-                                        event.ref().hash(),
-                                        event.signed().signature()));
+                        signatures.signer().isEventSignedBy(creator, event.ref().hash(), signature));
     }
 
     private boolean isSound(int sender, boolean isSigned) {

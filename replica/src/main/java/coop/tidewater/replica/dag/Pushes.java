@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  * so an event that comes <em>in turn</em> is likely to be everywhere. Any other may have been shown to this node alone.
  */
 final class Pushes {
-
     private final Hashgraph graph;
     private final BufferedEvents buffered;
     private final double eventsPerSecond;

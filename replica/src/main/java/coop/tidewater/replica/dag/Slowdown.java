@@ -6,6 +6,8 @@ import static coop.tidewater.replica.Tuning.LONGEST_GAP_STEPS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.protocol.event.EventRef;
+import java.util.Arrays;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,13 +19,31 @@ import java.util.function.LongSupplier;
  * clock changes nothing.
  */
 public final class Slowdown {
+    /** How many events stand against each creator. Each does so until a given round is decided. */
+    private final class Undecided {
+        final TreeMap<Long, int[]> byRound = new TreeMap<>();
+        final int[] totals = new int[waiting.length];
+
+        void add(int creator, long untilRound, int count) {
+            byRound.computeIfAbsent(untilRound, _ -> new int[totals.length])[creator] += count;
+            totals[creator] += count;
+        }
+
+        int[] counts() {
+            while (!byRound.isEmpty() && byRound.firstKey() <= decidedRound.getAsLong()) {
+                int[] settled = byRound.pollFirstEntry().getValue();
+                Arrays.setAll(totals, creator -> totals[creator] - settled[creator]);
+            }
+            return totals;
+        }
+    }
 
     private final int self;
     private final int tolerated;
     private final int freeEvents;
     private final LongSupplier decidedRound;
-    private final UndecidedEvents created;
-    private final UndecidedEvents sponsored;
+    private final Undecided created;
+    private final Undecided sponsored;
     private final int[] waiting;
 
     /** @param self this node's place in the roster, or -1 */
@@ -32,9 +52,9 @@ public final class Slowdown {
         this.tolerated = tolerated;
         this.freeEvents = Math.max(FREE_UNDECIDED_EVENTS, STALL_MILLIS / (LONGEST_GAP_STEPS * usualEventMillis));
         this.decidedRound = decidedRound;
-        this.created = new UndecidedEvents(rosterSize);
-        this.sponsored = new UndecidedEvents(rosterSize);
         this.waiting = new int[rosterSize];
+        this.created = new Undecided();
+        this.sponsored = new Undecided();
     }
 
     /**
@@ -50,7 +70,7 @@ public final class Slowdown {
     /** An event that waits for parents stands for as long as it waits, or a chain that is never admitted would grow at full pace. */
     void buffered(int creator, int change) {
         if (creator != self) {
-            created.addUntilFurtherNotice(creator, change);
+            created.totals[creator] += change;
             waiting[creator] += change;
         }
     }
@@ -61,7 +81,7 @@ public final class Slowdown {
 
     /** For this node's own events. While it is above 1 they carry no payload. */
     public double ofOwnEvents() {
-        return self < 0 ? 1 : stretch(created.of(self, decidedRound.getAsLong()));
+        return self < 0 ? 1 : stretch(created.counts()[self]);
     }
 
     /**
@@ -70,11 +90,13 @@ public final class Slowdown {
      * event that waits counts twice, since it also holds requests for its parents open.
      */
     double ofCreator(int creator) {
-        int count = created.of(creator, decidedRound.getAsLong());
+        int count = created.counts()[creator];
         if (count + waiting[creator] <= freeEvents) {
             return 1;
         }
-        int excess = count - created.reachedByMoreThan(tolerated, decidedRound.getAsLong());
+        int[] sorted = created.counts().clone();
+        Arrays.sort(sorted);
+        int excess = count - sorted[sorted.length - 1 - tolerated];
         return stretch(excess + Math.clamp(excess, 0, waiting[creator]));
     }
 
@@ -83,7 +105,7 @@ public final class Slowdown {
      * none. An honest sponsor may have built on a chain of every liar's, so there only its share for each liar counts.
      */
     double ofSponsor(int sponsor) {
-        int perLiar = sponsored.of(sponsor, decidedRound.getAsLong()) / Math.max(1, tolerated);
+        int perLiar = sponsored.counts()[sponsor] / Math.max(1, tolerated);
         return Math.max(ofOwnEvents(), stretch(perLiar));
     }
 

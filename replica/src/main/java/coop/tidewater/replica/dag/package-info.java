@@ -6,7 +6,6 @@
  *   BufferedEvents             those that wait for parents
  *   MissingEvents              what they wait for, and who holds it
  *   Budgets, Slowdown          who pays for an event, and how fast the graph may grow
- *   UndecidedEvents            how many events count toward a creator's slowdown
  *   Pushes                     whether an event came from its creator, in order
  * Tips                         each creator's newest event, and whether to build on it
  * ForkDetector                 what is done about a proved fork

@@ -14,7 +14,6 @@ public record Pace(
         int maxOtherParents,
         int eventMillis,
         int heartbeatMillis,
-
         int pullDelayMillis,
         long uplinkBytesPerSecond,
         boolean sharesChecking) {
@@ -26,7 +25,6 @@ public record Pace(
 
     /** Every event costs every node a message and a signature check, so 300 nodes take 110 ms where four take 25. */
     public static int usualEventMillis(int rosterSize) {
-
         return (int) Math.max(MIN_EVENT_MILLIS, 14.2 * Math.pow(rosterSize, 0.36));
     }
 

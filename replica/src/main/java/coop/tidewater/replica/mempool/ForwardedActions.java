@@ -64,7 +64,8 @@ public final class ForwardedActions {
                 ? offered
                 : new ForwardBatch(
                         offered.number(),
-                        offered.items().stream().filter(this::isNew).toList());
+                        offered.items().stream().filter(this::isNew).toList(),
+                        false);
         counters.add(Mark.ITEMS_MERGED, offered.items().size() - batch.items().size());
         if (batch.items().isEmpty()) {
             return;

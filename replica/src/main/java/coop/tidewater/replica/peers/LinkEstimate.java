@@ -36,10 +36,6 @@ public final class LinkEstimate {
         return share;
     }
 
-    public double bytesPerSecond() {
-        return share * configuredBytesPerSecond;
-    }
-
     /** A liar that always answers late makes a queue look like distance, but no longer one than a slow round trip. */
     public void sawEcho(Peer peer, long roundTripMillis) {
         if (roundTripMillis < Math.min(peer.roundTripMillis() + QUEUED_MILLIS, SLOW_MILLIS)) {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The other nodes, by id. */
 public final class Peers {
-
     private final RandomGenerator random;
     private final Reputation reputation;
 
@@ -152,7 +151,6 @@ public final class Peers {
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
     public @Nullable Peer choose(Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;
-
         int first = random.nextInt(Math.max(1, seated.size()));
         for (int draw = 0, found = 0; draw < seated.size() && found < CANDIDATES; draw++) {
             Peer peer = seated.get((first + draw) % seated.size());

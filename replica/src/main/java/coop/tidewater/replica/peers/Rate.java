@@ -5,18 +5,10 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 /** An amount per second, averaged over the recent past. */
 public final class Rate {
 
-    private final double memoryMillis;
+    private static final double MEMORY_MILLIS = LATE_MILLIS;
 
     private double recent;
     private long recentMillis;
-
-    public Rate() {
-        this(LATE_MILLIS);
-    }
-
-    public Rate(int memoryMillis) {
-        this.memoryMillis = memoryMillis;
-    }
 
     public void add(long nowMillis, long amount) {
         recent = recent(nowMillis) + amount;
@@ -24,10 +16,10 @@ public final class Rate {
     }
 
     public double perSecond(long nowMillis) {
-        return recent(nowMillis) * 1000 / memoryMillis;
+        return recent(nowMillis) * 1000 / MEMORY_MILLIS;
     }
 
     private double recent(long nowMillis) {
-        return recent * Math.exp((recentMillis - nowMillis) / memoryMillis);
+        return recent * Math.exp((recentMillis - nowMillis) / MEMORY_MILLIS);
     }
 }

@@ -161,10 +161,9 @@ public final class CompactEvent implements Message {
         return true;
     }
 
-    @Override
-    public void encode(Encoder out) {
+    void encodeFields(Encoder out) {
         EventHeader header = signed.header();
-        header.slot().encode(out.octet(isWhole ? WHOLE_EVENT : BARE_EVENT).varint(header.epoch()));
+        header.slot().encode(out.varint(header.epoch()));
         DrawTicket.encodeOptional(header.ticket(), out.varint(header.timeMillis()));
         signed.signature().encode(out);
         payload.encode(out);

@@ -45,9 +45,8 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
                 : Arrays.equals(known.toArray(), events);
     }
 
-    @Override
-    public void encode(Encoder out) {
-        fingerprint.encode(out.octet(VOUCH).varint(epoch));
+    void encodeFields(Encoder out) {
+        fingerprint.encode(out.varint(epoch));
         out.varint(slots.length);
         long previous = 0;
         for (long slot : slots) {

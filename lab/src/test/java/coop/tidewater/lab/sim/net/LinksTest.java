@@ -62,7 +62,7 @@ class LinksTest {
 
     private void send(int count, int bytes) {
         for (int number = 0; number < count; number++) {
-            ports.getFirst().send(1, new Message.ForwardBatch(number, List.of(new Item(new byte[bytes]))));
+            ports.getFirst().send(1, new Message.ForwardBatch(number, List.of(new Item(new byte[bytes])), false));
         }
     }
 

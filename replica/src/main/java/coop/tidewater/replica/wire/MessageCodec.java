@@ -1,0 +1,138 @@
+package coop.tidewater.replica.wire;
+
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Every {@link Message} on the wire: one byte for its kind, then its fields. */
+final class MessageCodec {
+    private static final int BARE_EVENT = 1;
+    private static final int WHOLE_EVENT = 2;
+    private static final int PULL = 3;
+    private static final int STATUS = 4;
+    private static final int ECHO = 5;
+    private static final int FORWARD_BATCH = 6;
+    private static final int DECLINED = 7;
+    private static final int SHARE = 8;
+    private static final int ASK_BLOCK = 9;
+    private static final int VOUCH = 11;
+    private static final int FORK_ALERT = 12;
+    private static final int CERTIFIED = 13;
+    private static final int INVENTORY = 14;
+    private static final int PARENTS = 15;
+    private static final int ASK_OFFER = 20;
+    private static final int ASK_EPOCHS = 22;
+    private static final int ASK_PIECE = 24;
+    private static final int SLICE = 26;
+
+    private MessageCodec() {}
+
+    static void encode(Message message, Encoder out) {
+        switch (message) {
+            case CompactEvent event ->
+                event.encodeFields(out.octet(event.wholeEvent() == null ? BARE_EVENT : WHOLE_EVENT));
+            case Vouch vouch -> vouch.encodeFields(out.octet(VOUCH));
+            case Message.ForkAlert alert -> alert.proof().encode(out.octet(FORK_ALERT));
+            case Message.Pull pull -> out.octet(PULL).varint(pull.epoch()).list(pull.wants(), EventRequest::encode);
+            case Message.Parents parents -> {
+                parents.child().encode(out.octet(PARENTS));
+                out.list(parents.hashes(), Hash::encode);
+            }
+            case Message.Inventory inventory ->
+                encodeTips(inventory.slots(), out.octet(INVENTORY).varint(inventory.epoch()));
+            case Message.Status status -> {
+                out.octet(STATUS).varint(status.epoch()).varint(status.certifiedHeight());
+                encodeTips(status.tips(), out.varint(status.round() + 1));
+                out.flag(status.yourNewest().isPresent());
+                status.yourNewest().ifPresent(newest -> newest.encode(out));
+                out.flag(status.votesFirst()).varint(status.token());
+            }
+            case Message.Echo echo -> out.octet(ECHO).varint(echo.token());
+            case Message.ForwardBatch batch -> {
+                out.octet(FORWARD_BATCH).varint(batch.number());
+                out.list(batch.items(), Item::encode).flag(batch.insists());
+            }
+            case Message.Declined declined -> out.octet(DECLINED).varint(declined.number());
+            case Message.Share share -> {
+                out.octet(SHARE).varint(share.height()).varint(share.certifiedHeight());
+                share.signature().encode(out);
+            }
+            case Message.Certified certified -> certified.block().encode(out.octet(CERTIFIED));
+            case Message.Slice slice -> {
+                encode(slice.request(), out.octet(SLICE));
+                out.varint(slice.number()).flag(slice.isLast()).bytes(slice.bytes());
+            }
+            case Message.AskBlock ask ->
+                out.octet(ASK_BLOCK).varint(ask.height()).flag(ask.withBody());
+            case Message.AskOffer _ -> out.octet(ASK_OFFER);
+            case Message.AskEpochs ask -> out.octet(ASK_EPOCHS).varint(ask.fromEpoch());
+            case Message.AskPiece ask -> ask.id().encode(out.octet(ASK_PIECE));
+        }
+    }
+
+    static Message decode(Decoder in, Hash network) {
+        int kind = in.octet();
+        return switch (kind) {
+            case BARE_EVENT -> CompactEvent.decode(in, network, false);
+            case WHOLE_EVENT -> CompactEvent.decode(in, network, true);
+            case VOUCH -> Vouch.decode(in);
+            case FORK_ALERT -> new Message.ForkAlert(ForkProof.decode(in));
+            case PULL -> new Message.Pull(in.varint(), in.list(Message.Pull.MAX_WANTS, EventRequest::decode));
+            case PARENTS -> new Message.Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
+            case INVENTORY -> new Message.Inventory(in.varint(), decodeTips(in));
+            case STATUS ->
+                new Message.Status(
+                        in.varint(),
+                        in.varint(),
+                        in.varint() - 1,
+                        decodeTips(in),
+                        in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
+                        in.flag(),
+                        in.varint());
+            case ECHO -> new Message.Echo(in.varint());
+            case FORWARD_BATCH ->
+                new Message.ForwardBatch(in.varint(), in.list(Message.ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
+            case DECLINED -> new Message.Declined(in.varint());
+            case SHARE -> new Message.Share(in.varint(), in.varint(), BlsSignature.decode(in));
+            case CERTIFIED -> new Message.Certified(CertifiedHeader.decode(in));
+            case SLICE ->
+                new Message.Slice(
+                        decodeRequest(in.octet(), in),
+                        in.varint(Integer.MAX_VALUE),
+                        in.flag(),
+                        in.bytes(Message.Slice.MAX_BYTES));
+            default -> decodeRequest(kind, in);
+        };
+    }
+
+    private static Message.Request decodeRequest(int kind, Decoder in) {
+        return switch (kind) {
+            case ASK_BLOCK -> new Message.AskBlock(in.varint(), in.flag());
+            case ASK_OFFER -> new Message.AskOffer();
+            case ASK_EPOCHS -> new Message.AskEpochs(in.varint());
+            case ASK_PIECE -> new Message.AskPiece(PieceId.decode(in));
+            default -> throw new MalformedException("unknown kind of message");
+        };
+    }
+
+    private static long[] decodeTips(Decoder in) {
+        return SlotCodec.decode(in, in.varint());
+    }
+
+    private static void encodeTips(long[] tips, Encoder out) {
+        long topRound = Arrays.stream(tips).map(Slot::roundOf).max().orElse(0);
+        SlotCodec.encode(tips, topRound, out.varint(topRound));
+    }
+}
