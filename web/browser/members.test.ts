@@ -51,7 +51,7 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await bob.scan(steward);
   await bob.press("Keep this name");
   await bob.submit({ "How much": "12", "What for": "Two loaves" }, "Make a request");
-  await bob.look("request");
+  await bob.look("request", bob.card("Ask to be paid"));
   const request = await bob.link("Your request's link");
   await steward.press("Done");
   await steward.submit({ "A new member's name": "Dana Okafor" }, "Make their link");
@@ -72,7 +72,7 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await dana.look("paid");
   await tapLink(request);
   await expect(dana.page.getByTestId("payee")).toContainText(/Bob's Bakery.*Co-op 0 vouches/);
-  await dana.look("confirmation");
+  await dana.look("confirmation", dana.card("Pay"));
   await dana.press("Pay now");
   await expect(dana.log).toContainText("Saved: Pay 12 credits to 1-95");
   expect(taps).toBe(4);
@@ -145,6 +145,26 @@ test("a name is not shown for another account, nor on a member's own word, nor o
   expect(await nameShown({})).toContain("does not hold");
 });
 
+test("a spare key brings an account back where there are no guardians", async ({ browser, network }) => {
+  const lost = await withPhone(browser, network, "alice");
+  await lost.open("Keys");
+  const spare = await lost.download("Download a spare key");
+  await lost.saved();
+
+  const alice = await withPhone(browser, network);
+  await alice.page.getByLabel("Choose your key file").setInputFiles(spare);
+  await expect(alice.balance).toHaveText("1,000 credits");
+  await alice.open("Keys");
+  await alice.press("A device was stolen: keep only this one");
+  await alice.saved();
+  await lost.open("Account");
+  await lost.pay(BOB, 900);
+  await expect(lost.log).toContainText("frozen or locked");
+  await alice.open("Account");
+  await alice.pay(BOB, 10);
+  await expect(alice.balance).toHaveText("990 credits");
+});
+
 test("a member loses the phone, and two guardians recover the account after the delay", async ({
   browser,
   network,
@@ -162,7 +182,7 @@ test("a member loses the phone, and two guardians recover the account after the 
   await carol.open("Keys");
   await carol.scan(alice);
   await expect(carol.card(/Recover account/)).toContainText(await alice.page.getByTestId("device").innerText());
-  await carol.look("recover");
+  await carol.look("recover", carol.card(/Recover account/));
   await carol.press("It is their device");
   await expect(alice.page.getByText("Your guardians have agreed")).toBeVisible();
   await alice.look("new-phone");
@@ -249,7 +269,7 @@ test("two officers approve a run, one alone cannot, and its sender can change no
 
   const carol = await officer("carol");
   await expect(carol.card(/Treasury/)).toContainText("1-95 votes to pay 100 credits in the run “Wages, May” (2 rows");
-  await carol.look("officer");
+  await carol.look("officer", carol.card(/Treasury/));
   await carol.press("Agree");
   await carol.saved();
   await expect(treasury.page.getByRole("list", { name: "Mandates" })).toContainText("Wages, May");

@@ -1,4 +1,4 @@
-import { type Browser, type BrowserContextOptions, expect, type Page, test } from "@playwright/test";
+import { type Browser, type BrowserContextOptions, expect, type Locator, type Page, test } from "@playwright/test";
 import axe from "axe-core";
 import type { Network } from "./network.ts";
 
@@ -97,10 +97,15 @@ export class Person {
     await this.press("Close");
   }
 
-  /** Checks that the screen is fit for a phone, and keeps a picture of it among the test's results. */
-  async look(name: string): Promise<void> {
+  /** Checks that the screen is fit for a phone, and keeps a picture of it among the test's results. The README shows some parts. */
+  async look(name: string, partForReadme?: Locator): Promise<void> {
     await expectUsable(this.page);
     await this.page.screenshot({ path: test.info().outputPath(`${name}.png`), fullPage: true });
+    if (!partForReadme || !process.env.PICTURES) return;
+    await this.page.setViewportSize({ ...PHONE.viewport, height: 560 });
+    await partForReadme.evaluate((part) => part.scrollIntoView({ block: "center" }));
+    await this.page.screenshot({ path: `${process.env.PICTURES}/${name}.png` });
+    await this.page.setViewportSize(PHONE.viewport);
   }
 
   press(name: string): Promise<void> {
