@@ -17,13 +17,15 @@ function bundle(entry: string): string {
 
 const digest = (source: string) => `sha256-${createHash("sha256").update(source).digest("base64")}`;
 const script = bundle("page/main.tsx");
+const qr = bundle("page/qr.ts");
 const style = bundle("page/style.css");
-// Only this script and this style may run, so even markup that slipped through could do nothing.
-const policy = `default-src 'none'; script-src '${digest(script)}'; style-src '${digest(style)}'; worker-src 'self'; manifest-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
+// Only these scripts and this style may run, so even markup that slipped through could do nothing.
+const policy = `default-src 'none'; script-src '${digest(script)}' '${digest(qr)}'; style-src '${digest(style)}'; worker-src 'self'; manifest-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
 
 const parts: Record<string, string> = {
   policy,
   style: `<style>${style}</style>`,
+  qr: `<script type="text/plain" id="qr-source">${qr}</script>`,
   script: `<script>${script}</script>`,
 };
 const page = readFileSync("page/index.html", "utf8").replace(/<!--(\w+)-->/g, (_, name) => parts[name] ?? "");

@@ -113,6 +113,7 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
       form.reset();
     } catch (thrown) {
       error.value = complaint(thrown);
+      form.querySelector<HTMLElement>("input, textarea")?.focus();
     }
     isBusy.value = false;
   };

@@ -1,18 +1,23 @@
-/** Showing a link as a QR code, and reading one. The QR library is set up only when it is first needed. */
+/** Showing a link as a QR code, and reading one. */
 import { useSignal } from "@preact/signals";
 import { formatLink, type Link, parseLink } from "../../src/index.ts";
 import { Card, Field, FileDrop, Form, useLoaded } from "../parts.tsx";
+import type { qr } from "../qr.ts";
 import { complaint } from "../words.ts";
 
 /** A camera's whole picture takes long to search, and finds no more. */
 const MAX_PICTURE_PIXELS = 1_200;
 
+function library(): typeof qr {
+  const scope = globalThis as { qr?: typeof qr };
+  const text = document.getElementById("qr-source")?.textContent;
+  if (!scope.qr) document.head.append(Object.assign(document.createElement("script"), { text }));
+  return scope.qr as typeof qr;
+}
+
 export function Code({ link, label }: { link: Link; label: string }) {
   const address = formatLink(location.href.split(/[?#]/)[0] as string, link);
-  const svg = useLoaded(
-    async () => (await import("qr")).encodeQR(address, "svg", { ecc: "low", border: 4 }),
-    [address],
-  );
+  const svg = useLoaded(async () => library().encodeQR(address, "svg", { ecc: "low", border: 4 }), [address]);
   const share = () => (navigator.share ? navigator.share({ url: address }) : navigator.clipboard.writeText(address));
   return (
     <div class="shared">
@@ -55,13 +60,13 @@ export function OpenLink({ title }: { title: string }) {
 }
 
 async function textIn(photo: File): Promise<string> {
-  const [{ decodeQR }, picture] = await Promise.all([import("qr/decode.js"), createImageBitmap(photo)]);
+  const picture = await createImageBitmap(photo);
   const scale = Math.min(1, MAX_PICTURE_PIXELS / Math.max(picture.width, picture.height));
   const [width, height] = [Math.round(scale * picture.width), Math.round(scale * picture.height)];
   const canvas = new OffscreenCanvas(width, height).getContext("2d") as OffscreenCanvasRenderingContext2D;
   canvas.drawImage(picture, 0, 0, width, height);
   try {
-    return decodeQR(canvas.getImageData(0, 0, width, height));
+    return library().decodeQR(canvas.getImageData(0, 0, width, height));
   } catch {
     throw new Error("No code could be read in that picture. Try again from closer, or paste the link.");
   }
