@@ -155,6 +155,12 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [343](343-real-devices.md) Devices, each with its own HTTPS connections
 - [362](362-the-benchmarks-up-to-b8db2d5.md) The benchmarks up to `b8db2d5`
 
+## Members
+
+- [470](470-one-vote-for-keys-guardians-and-officers.md) One kind of vote for keys, guardians and officers
+- [471](471-names-and-invitations-stay-off-the-ledger.md) Names and invitations stay off the ledger
+- [472](472-a-list-in-the-space.md) Bans and strangers' invitations are a list in the space
+
 ## The simulator
 
 - [050](050-one-simulation-on-many-threads.md) One simulation on many threads

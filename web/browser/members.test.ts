@@ -138,7 +138,8 @@ test("a name is not shown for another account, nor on a member's own word, nor o
   expect(await nameShown({ card: await attestName(network.member("bob"), account, "Landlord") })).toContain(
     "does not hold",
   );
-  await network.member("operator0", 4n).act({ kind: "dismissSteward", account: steward.account });
+  const operators = (await steward.client.read(queries.governance())).value?.operators;
+  await network.member("operator0", operators?.[0]?.account).act({ kind: "dismissSteward", account: steward.account });
   await alice.open("Account");
   await alice.pay(BOB, 1);
   await alice.saved();

@@ -113,7 +113,9 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
       form.reset();
     } catch (thrown) {
       error.value = complaint(thrown);
-      form.querySelector<HTMLElement>("input, textarea")?.focus();
+      const first = form.querySelector("input");
+      first?.focus();
+      first?.select();
     }
     isBusy.value = false;
   };
