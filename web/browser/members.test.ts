@@ -270,8 +270,12 @@ test("two officers approve a run, one alone cannot, and its sender can change no
 
   const carol = await officer("carol");
   await expect(carol.card(/Treasury/)).toContainText("1-95 votes to pay 100 credits in the run “Wages, May” (2 rows");
+  await carol.unfold("Approve a pay run");
   await carol.look("officer", carol.card(/Treasury/));
-  await carol.press("Agree");
+  await withRows(carol, altered, "Approve the run");
+  await carol.saved();
+  await expect(carol.page.getByRole("list", { name: "Votes" }).getByRole("listitem")).toHaveCount(2);
+  await withRows(carol, wages, "Approve the run");
   await carol.saved();
   await expect(treasury.page.getByRole("list", { name: "Mandates" })).toContainText("Wages, May");
   await treasury.look("treasury");
@@ -285,6 +289,16 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   }
   await withRows(treasury, wages, "Send the run");
   await expect(treasury.balance).toHaveText("900 credits");
+
+  await bob.unfold("Set up a monthly payment");
+  await bob.submit({ "What it is": "Hall", "Who collects it": STEWARD, "Each month": "50" }, "Review it");
+  await bob.press("Allow it");
+  await bob.saved();
+  await expect(treasury.page.getByRole("list", { name: "Mandates" }).getByRole("listitem")).toHaveCount(0);
+  await carol.press("Agree");
+  await carol.saved();
+  await treasury.press("Pay this month's");
+  await expect(treasury.balance).toHaveText("850 credits");
 });
 
 test("the rent is paid in two successive months, and not after cancelling", async ({ browser, network }) => {

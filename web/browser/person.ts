@@ -102,8 +102,11 @@ export class Person {
     await expectUsable(this.page);
     await this.page.screenshot({ path: test.info().outputPath(`${name}.png`), fullPage: true });
     if (!partForReadme || !process.env.PICTURES) return;
-    await this.page.setViewportSize({ ...PHONE.viewport, height: 560 });
-    await partForReadme.evaluate((part) => part.scrollIntoView({ block: "center" }));
+    await this.page.setViewportSize({ ...PHONE.viewport, height: 600 });
+    await partForReadme.evaluate((part) => {
+      const top = scrollY + part.getBoundingClientRect().top;
+      scrollTo(0, top < innerHeight / 2 ? 0 : top - 16);
+    });
     await this.page.screenshot({ path: `${process.env.PICTURES}/${name}.png` });
     await this.page.setViewportSize(PHONE.viewport);
   }

@@ -204,10 +204,13 @@ function Votes({ session, account, access }: Props) {
   const { keys, board, votes, pending } = access;
   const voter = session.voterIn(access, account);
   const own = votes.filter((vote) => vote.voter === voter).map(({ motion }) => motion);
-  // A new key is taken only from its owner's own link, never from the ledger. And nobody should vote themselves out by a slip.
+  // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
+  // And nobody should vote themselves out by a slip.
+  const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
   const mayAgree = (motion: Motion) =>
     voter !== undefined &&
     motion.kind !== "keepOnly" &&
+    !isRun(motion) &&
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: session.key.publicKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
@@ -223,6 +226,9 @@ function Votes({ session, account, access }: Props) {
           <li key={`${place} ${motionWords(motion)}`}>
             <span class="grow">
               {nameOf(place)} votes to {motionWords(motion)}.
+              {isRun(motion) && place !== voter && (
+                <small>To agree, read its rows, and approve the same file under the same name.</small>
+              )}
             </span>
             {mayAgree(motion) && <Form button="Agree" quiet onSubmit={() => session.vote(account, motion)} />}
           </li>
