@@ -23,15 +23,16 @@ test("pictures", async ({ browser, network }) => {
     body: salted(Buffer.from("The beans are up! Work day on Saturday at ten.")),
   });
 
-  const alice = await Person.arrive(browser, network, { key: "alice", viewport: { width: 1000, height: 560 } });
+  const alice = await Person.arrive(browser, network, { key: "alice", viewport: { width: 1000, height: 720 } });
   await alice.pay("1-95", 25);
   await expect(alice.balance).toHaveText("680 credits");
   await alice.page.mouse.move(0, 0);
-  await alice.page.screenshot(picture("account"));
+  await alice.page.evaluate(() => scrollTo(0, 0));
+  await alice.page.screenshot({ ...picture("account"), fullPage: false });
 
   const phone = await Person.arrive(browser, network, {
     key: "alice",
-    viewport: { width: 360, height: 560 },
+    viewport: { width: 360, height: 720 },
     colorScheme: "dark",
   });
   await phone.visitSpace(0);

@@ -106,7 +106,8 @@ public final class LedgerRules {
     private Outcome perform(ActingAccount signer, Operation operation) {
         return switch (operation) {
             case Operation.Transfer(long recipient, long amount, String _) ->
-                Outcome.of(access.isTreasury(signer) ? Verdict.NO_MANDATE : transfer(signer.number(), recipient, amount));
+                Outcome.of(
+                        access.isTreasury(signer) ? Verdict.NO_MANDATE : transfer(signer.number(), recipient, amount));
             case Operation.PayBatch batch ->
                 Outcome.of(access.payBatch(signer, batch, () -> payRuns.pay(signer, batch)));
             case Operation.Collect wanted ->
