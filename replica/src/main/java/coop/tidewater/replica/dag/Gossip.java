@@ -123,6 +123,10 @@ public final class Gossip {
      * So while events are coming, near peers are told again and again which have come. Returns when to call again.
      */
     public long sendInventory() {
+        if (arrivals.quietMillis() == 0) {
+            // More are likely to be queueing here, and would be sent again in vain.
+            return clock.nowMillis() + 1;
+        }
         if (clock.nowMillis() >= inventoryMillis && arrivals.quietMillis() < SWEEP_MILLIS) {
             inventoryMillis = clock.nowMillis() + LOOK_MILLIS;
             Peer near = peers.chooseNear(peer -> hasReached(peer, 1));
@@ -139,10 +143,12 @@ public final class Gossip {
         if (inventory.epoch() != roster.epoch() || !hasReached(asker, FRESH_ROUNDS)) {
             return;
         }
+        // An event may reach the asker half a round trip later than this node, and the inventory is as old again.
+        long lateMillis = Math.max(asker.roundTripMillis(), LOOK_MILLIS);
         List<Event> lacking = Arrays.stream(inventory.slots())
                 .filter(slot -> Slot.creatorOf(slot) < roster.size() && tips.slotOf(Slot.creatorOf(slot)) > slot)
                 .mapToObj(slot -> Objects.requireNonNull(tips.of(Slot.creatorOf(slot))))
-                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), asker.roundTripMillis() / 2 + LOOK_MILLIS)
+                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), lateMillis)
                         && tips.isHeeded(tip.creator()))
                 .toList();
         if (lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE) {
