@@ -2,6 +2,7 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
 import static coop.tidewater.replica.Tuning.HORIZON_ROUNDS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -28,6 +29,7 @@ import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -62,6 +64,11 @@ public final class EventBuffer {
 
     /** The hashes of events just below the floor, by slot, kept while catching up: compact events above still need them. */
     private final TreeMap<Long, EventRef> pruned = new TreeMap<>();
+
+    /** The creators whose compact events have lately failed to match the parents held here, and when the last began to. */
+    private final BitSet mismatched = new BitSet();
+
+    private long mismatchedMillis;
 
     public EventBuffer(
             Roster roster,
@@ -303,6 +310,10 @@ public final class EventBuffer {
             return null;
         }
         Event event = whole != null ? whole : areAllKnown ? compact.complete(parents) : null;
+        if (event == null && !mismatched.get(child.ref().creator())) {
+            mismatched.set(child.ref().creator());
+            mismatchedMillis = clock.nowMillis();
+        }
         wantInFullIf(event == null, child);
         return event;
     }
@@ -315,9 +326,12 @@ public final class EventBuffer {
         }
     }
 
-    /** A forker's slot may mean any of its forks. To find that out only when all the parents are in would cost another round trip. */
+    /**
+     * Once honest creators' events fail to match, a fork has divided the network, and others that build on a forker will fail too.
+     * If all hold the same branch they go on matching, and to ask for the hashes of every event would fill the links.
+     */
     private boolean isAcrossAFork(BufferedEvent child) {
-        return tips.hasForkers()
+        return mismatched.cardinality() > roster.tolerated()
                 && child.isCompact()
                 && !child.isWantedInFull
                 && !tips.isForker(child.ref().creator())
@@ -422,6 +436,9 @@ public final class EventBuffer {
     public void sweep(boolean mayPull) {
         reviewBuffer();
         missing.waitingForForkers().forEach(event -> wantInFullIf(true, event));
+        if (clock.nowMillis() - mismatchedMillis > SLOW_MILLIS) {
+            mismatched.clear();
+        }
         missing.sweep(mayPull);
     }
 

@@ -148,8 +148,7 @@ public final class Gossip {
         List<Event> lacking = Arrays.stream(inventory.slots())
                 .filter(slot -> Slot.creatorOf(slot) < roster.size() && tips.slotOf(Slot.creatorOf(slot)) > slot)
                 .mapToObj(slot -> Objects.requireNonNull(tips.of(Slot.creatorOf(slot))))
-                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), lateMillis)
-                        && tips.isHeeded(tip.creator()))
+                .filter(tip -> arrivals.hasHeld(tip.ref().packedSlot(), lateMillis) && tips.isHeeded(tip.creator()))
                 .toList();
         if (lacking.size() <= 1 + roster.size() / SEATS_PER_SPARE) {
             lacking.forEach(tip -> serve(peer, tip, Kind.AFTER));

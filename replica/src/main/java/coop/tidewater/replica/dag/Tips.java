@@ -106,10 +106,6 @@ public final class Tips {
         forkers.set(creator);
     }
 
-    boolean hasForkers() {
-        return !forkers.isEmpty();
-    }
-
     public boolean isForker(int creator) {
         return forkers.get(creator);
     }
