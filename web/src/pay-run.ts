@@ -12,7 +12,10 @@ import { ActionClosed } from "./setback.ts";
 import { equal, hasBit } from "./wire.ts";
 
 /** A window in proportion to the run makes runs that begin together end together. Each batch in it holds a connection. */
-const ROUND_TRIPS = 10;
+const LEAST_ROUND_TRIPS = 10;
+const MOST_ROUND_TRIPS = 15;
+/** The window is a tenth of the run, and shrinks to a fifteenth as receipts come to take this long: others wait as long. */
+const SLOW_RECEIPT_MILLIS = 1_000;
 const MAX_WINDOW = 128;
 const YIELD_MILLIS = 1_000;
 
@@ -110,24 +113,36 @@ async function checkedUnpaid({ client, account, key }: Member, run: PaymentRun, 
 const allows = (mandate: Mandate, { publicKey }: Signer, { id }: PaymentRun): mandate is Mandate & { kind: "forRun" } =>
   mandate.kind === "forRun" && equal(mandate.key, publicKey) && equal(RunId.encode(mandate.run), RunId.encode(id));
 
+function windowOf(run: PaymentRun, waitMillis: number): number {
+  const trips = Math.max(LEAST_ROUND_TRIPS, MOST_ROUND_TRIPS * Math.min(1, waitMillis / SLOW_RECEIPT_MILLIS));
+  return Math.min(MAX_WINDOW, Math.ceil(run.batches.length / trips));
+}
+
 /** False if it had to stop early, because the ledger refused a batch or its number. */
 async function send(member: Member, run: PaymentRun, batches: readonly number[], paying: Paying): Promise<boolean> {
   // Downward: once the first batch is applied, anything else that signs for the account starts above them all.
   let number = (await member.takeNumbers(batches.length, paying)) + BigInt(batches.length);
-  const unsent = batches.values();
   let isStopped = false;
-  const lane = async () => {
-    for (const batch of unsent) {
-      if (isStopped) return;
-      const action = await member.signAs(--number, run.batch(batch));
-      const receipt = await member.client.submit(action, paying).catch((error) => {
-        isStopped = true;
-        if (!(error instanceof ActionClosed)) throw error;
-      });
-      if (receipt?.inclusion.outcome.verdict === "done") paying.onPaid?.(batch, { action, receipt });
-      else isStopped = true;
-    }
+  let waitMillis = SLOW_RECEIPT_MILLIS;
+  const open = new Set<Promise<unknown>>();
+  const pay = async (batch: number) => {
+    const action = await member.signAs(--number, run.batch(batch));
+    const sentMillis = performance.now();
+    const receipt = await member.client.submit(action, paying).catch((error) => {
+      if (!(error instanceof ActionClosed)) throw error;
+    });
+    waitMillis = performance.now() - sentMillis;
+    if (receipt?.inclusion.outcome.verdict === "done") paying.onPaid?.(batch, { action, receipt });
+    else isStopped = true;
   };
-  await Promise.all(Array.from({ length: Math.min(MAX_WINDOW, Math.ceil(run.batches.length / ROUND_TRIPS)) }, lane));
+  for (const batch of batches) {
+    while (open.size >= windowOf(run, waitMillis)) await Promise.race(open);
+    if (isStopped) break;
+    const paid: Promise<unknown> = pay(batch).then(() => open.delete(paid));
+    // A failure stays in the set, and is thrown by the next wait for it.
+    paid.catch(() => (isStopped = true));
+    open.add(paid);
+  }
+  await Promise.all(open);
   return !isStopped;
 }

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-F9fAhVgBxrPc9IMZ24L2o8Oo5nwocK8CDH8bF3AvjBQ=";
+const PAGE_HASH = "sha256-nWB6P2dmhVu+BD53GW52aYf0Jb6WQinNbAEXk/LhrcY=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
