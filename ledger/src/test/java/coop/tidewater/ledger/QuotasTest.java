@@ -90,6 +90,20 @@ class QuotasTest {
         assertThat(coop(0).usage().of(Quota.MEMORY)).isEqualTo(guestsCoopBefore);
     }
 
+    /** Such an invitation is kept in the guest's own record, and a stranger's in the space's. */
+    @Test
+    void aHostAnswersForAnInvitationWithinItsCoopToo() {
+        long space = town.perform(ledger, 1, new Operation.CreateSpace("ours", false))
+                .created()
+                .orElseThrow();
+        long guestBefore = used(4, Quota.MEMORY);
+        long hostBefore = used(1, Quota.MEMORY);
+        town.perform(ledger, 1, new Operation.Invite(space, 4));
+
+        assertThat(used(1, Quota.MEMORY)).isGreaterThan(hostBefore);
+        assertThat(used(4, Quota.MEMORY)).isEqualTo(guestBefore);
+    }
+
     @Test
     void oneAccountCanHoldOnlyASixteenthOfItsCoopsMemory() {
         vote(COOP, Budget.BASE.withMemoryBytes(80_000));

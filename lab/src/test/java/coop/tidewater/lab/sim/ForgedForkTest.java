@@ -13,7 +13,8 @@ import coop.tidewater.replica.wire.Vouch;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A liar has honest nodes vouch for a good event, and gives one node a fork of it that holds a forgery. */
 class ForgedForkTest {
@@ -24,9 +25,11 @@ class ForgedForkTest {
     private @Nullable Event forged;
     private int vouchesForTheSlot;
 
-    @Test
-    void theWordGivenForOneForkIsNotTakenForAnother() {
-        Result result = new Script(4)
+    /** The vouches must come before the victim checks the fork by itself, which depends on the moment. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void theWordGivenForOneForkIsNotTakenForAnother(int seed) {
+        Result result = new Script(4, seed)
                 .withoutSuspension()
                 .during(3, 6, new SimFault.Lie(List.of(3), "a forged fork", this::forker))
                 .during(3, 6, new Wiretap(VICTIM, _ -> vouchCounter()))
