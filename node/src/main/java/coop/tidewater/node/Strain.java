@@ -9,6 +9,8 @@ import java.time.Duration;
 final class Strain {
     private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
 
+    private static final double IDLE_CORES = 0.1;
+
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int cores = Runtime.getRuntime().availableProcessors();
     private long reportedNanos = System.nanoTime();
@@ -26,7 +28,8 @@ final class Strain {
             long processNanos = system.getProcessCpuTime();
             double threadShare = 1 - (double) idleNanos / elapsedNanos;
             double processShare = (double) (processNanos - reportedProcessNanos) / elapsedNanos / cores;
-            double machineShare = system.getCpuLoad();
+            // That reads several files, and would be much of an idle node's work.
+            double machineShare = processShare * cores < IDLE_CORES ? 0 : system.getCpuLoad();
             replica.wasBusy(
                     Math.max(Math.max(threadShare, processShare), Double.isNaN(machineShare) ? 0 : machineShare),
                     Duration.ofNanos(elapsedNanos).toMillis());

@@ -95,6 +95,11 @@ public final class Pacer {
         beat.arrived(event, roundTripMillis, clock.nowMillis());
     }
 
+    /** Whether anything waits to be ordered, as of the last look. */
+    public boolean isBusy() {
+        return isBusy;
+    }
+
     /** When to draft an event next. */
     long nextLookMillis(boolean hasPayload, int uncertifiedRounds) {
         if (sitsOut()) {

@@ -31,7 +31,18 @@ class BlockSyncTest {
     private static final byte[] JUNK = new byte[40 << 20];
 
     private final TestNode node = new TestNode(4);
-    private final Certifier certifier = new Certifier(
+    private final Certifier certifier = certifierOf(node);
+    private final Downloader downloader = new Downloader(node.peers, node.sendQueue, node, 1 << 30);
+    private final BlockSync sync = new BlockSync(
+            certifier,
+            ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD),
+            node.peers,
+            downloader,
+            node,
+            node.counters);
+
+    static Certifier certifierOf(TestNode node) {
+        return new Certifier(
             TestNode.ALL_SIGNATURES_HOLD,
             new Durability(node.effects),
             node.peers,
@@ -41,14 +52,7 @@ class BlockSyncTest {
             node.counters,
             block(0, BODY).header(),
             node.roster);
-    private final Downloader downloader = new Downloader(node.peers, node.sendQueue, node, 1 << 30);
-    private final BlockSync sync = new BlockSync(
-            certifier,
-            ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD),
-            node.peers,
-            downloader,
-            node,
-            node.counters);
+    }
 
     @Test
     void junkFarAheadDoesNotSlowItDown() {

@@ -1,0 +1,54 @@
+package coop.tidewater.replica.sync;
+
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.hashgraph.Hashgraph;
+import java.util.List;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Slot;
+import org.junit.jupiter.api.Test;
+import coop.tidewater.replica.TestNode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The node's ledger stays at the genesis, while its peers go on. */
+class VoteFirstRoomTest {
+    private static final CompactEvent EVENT = CompactEvent.bare(Event.create(
+            Hash.ZERO, 0, new Slot(1, 0, 0), List.of(), 0, Payload.EMPTY, _ -> Signature.of(new byte[Signature.BYTES])));
+
+    private final TestNode node = new TestNode(4);
+    private final Certifier certifier = BlockSyncTest.certifierOf(node);
+    private final VoteFirst voteFirst =
+            new VoteFirst(certifier, new Hashgraph(4, Rules.standard(4)), node.peers, () -> true, 2 * EVENT.sizeBytes());
+
+    @Test
+    void onceItsRoomIsFullItsGraphRunsNoFurtherAheadAndItAsksForNoEvents() {
+        peersReach(100);
+        voteFirst.heard(EVENT);
+        peersReach(200);
+        assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(200);
+
+        voteFirst.heard(EVENT);
+        peersReach(300);
+        assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(200);
+        assertThat(voteFirst.isWilling()).isFalse();
+    }
+
+    @Test
+    void oneLiarsHeightRaisesNoFloor() {
+        peersReach(0);
+        node.peers.claims(1, 1_000, 0);
+        voteFirst.sweep();
+
+        assertThat(certifier.certifiedRound()).isEqualTo(certifier.ledgerRound());
+    }
+
+    private void peersReach(long height) {
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, height, 0));
+        voteFirst.sweep();
+    }
+}
