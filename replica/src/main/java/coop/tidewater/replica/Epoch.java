@@ -284,8 +284,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         long next = creator == null ? Long.MAX_VALUE : creator.tick(clock.nowMillis(), blockSync.isCurrent());
         handOverOrdered();
         long inventoryMillis = pacer.isBusy() ? gossip.sendInventory() : Long.MAX_VALUE;
-        return Math.min(
-                Math.min(next, forwardMillis), Math.min(inventoryMillis, buffer.tick(mayPull(blockSync))));
+        return Math.min(Math.min(next, forwardMillis), Math.min(inventoryMillis, buffer.tick(mayPull(blockSync))));
     }
 
     /** Whether peers still hold the rounds above the floor. */

@@ -43,15 +43,15 @@ class BlockSyncTest {
 
     static Certifier certifierOf(TestNode node) {
         return new Certifier(
-            TestNode.ALL_SIGNATURES_HOLD,
-            new Durability(node.effects),
-            node.peers,
-            node.sendQueue,
-            node.effects,
-            node,
-            node.counters,
-            block(0, BODY).header(),
-            node.roster);
+                TestNode.ALL_SIGNATURES_HOLD,
+                new Durability(node.effects),
+                node.peers,
+                node.sendQueue,
+                node.effects,
+                node,
+                node.counters,
+                block(0, BODY).header(),
+                node.roster);
     }
 
     @Test

@@ -1,29 +1,35 @@
 package coop.tidewater.replica.sync;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.wire.CompactEvent;
-import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.hashgraph.Hashgraph;
 import java.util.List;
-import coop.tidewater.protocol.event.Payload;
-import coop.tidewater.hashgraph.Rules;
-import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.protocol.event.Slot;
 import org.junit.jupiter.api.Test;
-import coop.tidewater.replica.TestNode;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The node's ledger stays at the genesis, while its peers go on. */
 class VoteFirstRoomTest {
     private static final CompactEvent EVENT = CompactEvent.bare(Event.create(
-            Hash.ZERO, 0, new Slot(1, 0, 0), List.of(), 0, Payload.EMPTY, _ -> Signature.of(new byte[Signature.BYTES])));
+            Hash.ZERO,
+            0,
+            new Slot(1, 0, 0),
+            List.of(),
+            0,
+            Payload.EMPTY,
+            _ -> Signature.of(new byte[Signature.BYTES])));
 
     private final TestNode node = new TestNode(4);
     private final Certifier certifier = BlockSyncTest.certifierOf(node);
-    private final VoteFirst voteFirst =
-            new VoteFirst(certifier, new Hashgraph(4, Rules.standard(4)), node.peers, () -> true, 2 * EVENT.sizeBytes());
+    private final VoteFirst voteFirst = new VoteFirst(
+            certifier, new Hashgraph(4, Rules.standard(4)), node.peers, () -> true, 2 * EVENT.sizeBytes());
 
     @Test
     void onceItsRoomIsFullItsGraphRunsNoFurtherAheadAndItAsksForNoEvents() {
