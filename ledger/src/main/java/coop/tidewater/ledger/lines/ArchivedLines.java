@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.lines;
 
+import java.util.HashMap;
+
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.protocol.block.Block;
@@ -19,13 +21,14 @@ import java.util.stream.Stream;
 
 /**
  * An archive's lines, as of the moment when this was made. A volume is an index of its parts, and a part is a directory and then its
- * sheets, so any group is three short reads away. Nothing that it gives is proved.
+ * sheets, so any group is three short reads away. Nothing that it gives is proved. One thread uses it.
  */
 public final class ArchivedLines implements LineSource {
     /** Far more than any index, directory, sheet or proof takes. */
     private static final int MAX_PIECE_BYTES = 8 << 20;
 
     private static final int AHEAD_BYTES = 1 << 20;
+    private static final int BEHIND_BYTES = 128 << 10;
 
     private final ArchiveReader archive;
     private final LineCatalogue catalogue;
@@ -110,10 +113,12 @@ public final class ArchivedLines implements LineSource {
     /** @param aheadBytes the least to read at once */
     private static SortedGroups open(ArchiveReader archive, LineCatalogue.Volume volume, int aheadBytes) {
         List<SheetDirectory.Entry> parts = SheetDirectory.decode(whole(archive, volume.indexName()));
-        return new SheetDirectory(
-                parts,
-                part -> new Part(archive, volume.partName(part), aheadBytes)
-                        .open(parts.get(part).bytes()));
+        var lastOpened = new HashMap<Integer, SortedGroups>();
+        return new SheetDirectory(parts, part -> {
+            lastOpened.keySet().removeIf(other -> !other.equals(part));
+            return lastOpened.computeIfAbsent(
+                    part, _ -> new Part(archive, volume.partName(part), aheadBytes).open(parts.get(part).bytes()));
+        });
     }
 
     static byte[] whole(ArchiveReader archive, String name) {
@@ -153,7 +158,11 @@ public final class ArchivedLines implements LineSource {
         }
 
         private byte[] read(long start, int length, long end) {
-            if (start < heldFrom || start + length > heldFrom + held.length) {
+            if (start + length == heldFrom) {
+                // A busy account's statement goes backward through many sheets.
+                heldFrom = Math.min(start, Math.max(0, heldFrom - BEHIND_BYTES));
+                held = exactly(archive, name, heldFrom, (int) (start + length - heldFrom));
+            } else if (start < heldFrom || start + length > heldFrom + held.length) {
                 held = exactly(archive, name, start, Math.max(length, (int) Math.min(aheadBytes, end - start)));
                 heldFrom = start;
             }
