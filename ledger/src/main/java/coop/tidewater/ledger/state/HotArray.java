@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.state;
 
+import java.security.SecureRandom;
+
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -36,6 +38,9 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     /** More records than this are decoded, or encoded and hashed, in slices, side by side, so that idle processors shorten the wait for a block. */
     private static final int SLICE_RECORDS = 2048;
 
+    /** Members choose whom they pay, so they must not know which numbers collide. No result depends on it. */
+    private static final long SCATTER = new SecureRandom().nextLong() | 1;
+
     /** A record that the open block has read, and perhaps set. */
     private final class Touched {
         final long number;
@@ -48,12 +53,51 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         }
     }
 
+    /** By number, with open addressing: a map's boxes and entries cost a twentieth of all applying. */
+    private final class TouchedTable {
+        final List<Touched> all;
+        /** A place in {@link #all} plus one, or 0. Never more than half full. */
+        private int[] slots;
+
+        TouchedTable(int expected) {
+            this.all = new ArrayList<>(expected);
+            this.slots = new int[4 * Integer.highestOneBit(expected | 1)];
+        }
+
+        @Nullable
+        Touched get(long number) {
+            int place = slots[slotOf(number)];
+            return place == 0 ? null : all.get(place - 1);
+        }
+
+        /** It must not have that number yet. */
+        Touched add(Touched one) {
+            all.add(one);
+            slots[slotOf(one.number)] = all.size();
+            if (2 * all.size() > slots.length) {
+                slots = new int[2 * slots.length];
+                for (int place = 0; place < all.size(); place++) {
+                    slots[slotOf(all.get(place).number)] = place + 1;
+                }
+            }
+            return one;
+        }
+
+        private int slotOf(long number) {
+            int slot = (int) (number * SCATTER >>> Long.numberOfLeadingZeros(slots.length - 1L));
+            while (slots[slot] != 0 && all.get(slots[slot] - 1).number != number) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            return slot;
+        }
+    }
+
     private final Table table;
     private final Function<Decoder, T> decode;
     private final TrailingTree tree = new TrailingTree();
     private final RecordCells certified;
     private final Deque<Run> uncertifiedNewestFirst = new ArrayDeque<>();
-    private Map<Long, Touched> touched = new HashMap<>();
+    private TouchedTable touched = new TouchedTable(0);
     /** The rules come back to one record several times in a row. */
     private @Nullable Touched lastTouched;
 
@@ -86,7 +130,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     private Touched touch(long number) {
         if (lastTouched == null || lastTouched.number != number) {
-            lastTouched = touched.computeIfAbsent(number, this::load);
+            Touched known = touched.get(number);
+ lastTouched = known != null ? known : touched.add(load(number));
         }
         return lastTouched;
     }
@@ -109,7 +154,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             }
             return loaded;
         });
-        slices.forEach(slice -> slice.forEach(loaded -> touched.putIfAbsent(loaded.number, loaded)));
+        slices.forEach(slice -> slice.forEach(loaded -> {
+            if (touched.get(loaded.number) == null) {
+                touched.add(loaded);
+            }
+        }));
     }
 
     @Override
@@ -121,7 +170,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     @Override
     public long add(T record) {
-        touched.put(count, new Touched(count, record));
+        touched.add(new Touched(count, record));
         set(count++, record);
         return count - 1;
     }
@@ -137,13 +186,13 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     /** Closes the open block. */
     StateSummary.Extent seal(LongFunction<Finisher<T>> finisherFrom) {
-        long[] numbers = touched.values().stream()
+        long[] numbers = touched.all.stream()
                 .filter(one -> one.isSet)
                 .mapToLong(one -> one.number)
                 .sorted()
                 .toArray();
         List<Slice> slices = inSlices(numbers, slice -> encode(slice, finisherFrom));
-        touched = HashMap.newHashMap(touched.size());
+        touched = new TouchedTable(touched.all.size());
         lastTouched = null;
         uncertifiedNewestFirst.addFirst(
                 Run.joining(slices.stream().map(Slice::records).toList()));
