@@ -4,7 +4,7 @@ import { expect, test } from "@playwright/test";
 import { Client, statement, statementAsCsv } from "../src/index.ts";
 import { Person } from "./person.ts";
 
-const { NODE = "", NETWORK = "" } = process.env;
+const { COMMONS_NODE: NODE = "", COMMONS_NETWORK: NETWORK = "" } = process.env;
 
 test("a statement among many actions", async ({ browser }) => {
   test.skip(!NODE, "it needs a node with a long history");

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -48,6 +49,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -487,9 +489,10 @@ public final class Ledger implements Donor, Restorable, AutoCloseable {
                 .or(() -> isCertified(position) ? oldHistory(archives).stateHashAt(position, toll) : Optional.empty());
     }
 
-    /** Throws unless the archive truly holds that block. */
-    public void checkBlockIn(ArchiveReader archive, long height) {
-        oldHistory(ArchiveSource.NONE).read(archive, height, 0);
+    /** Throws unless the archive truly holds that block, and the lines of one of its positions. */
+    public void checkBlockIn(ArchiveReader archive, long height, RandomGenerator random) {
+        Block block = oldHistory(ArchiveSource.NONE).read(archive, height, 0).getFirst();
+        new ArchivedLines(archive).spotCheck(block, random);
     }
 
     /** Throws unless the archive truly holds that full page of posts. */

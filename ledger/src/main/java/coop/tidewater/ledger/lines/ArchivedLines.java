@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.lines;
 
-import java.util.HashMap;
-
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.protocol.block.Block;
@@ -13,6 +11,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -117,7 +116,9 @@ public final class ArchivedLines implements LineSource {
         return new SheetDirectory(parts, part -> {
             lastOpened.keySet().removeIf(other -> !other.equals(part));
             return lastOpened.computeIfAbsent(
-                    part, _ -> new Part(archive, volume.partName(part), aheadBytes).open(parts.get(part).bytes()));
+                    part,
+                    _ -> new Part(archive, volume.partName(part), aheadBytes)
+                            .open(parts.get(part).bytes()));
         });
     }
 

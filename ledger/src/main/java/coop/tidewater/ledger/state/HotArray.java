@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.security.SecureRandom;
-
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -13,11 +11,11 @@ import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +51,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         }
     }
 
-    /** By number, with open addressing: a map's boxes and entries cost a twentieth of all applying. */
+    /** By number, with open addressing, which spares a map's boxes and entries. */
     private final class TouchedTable {
         final List<Touched> all;
         /** A place in {@link #all} plus one, or 0. Never more than half full. */
@@ -131,7 +129,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private Touched touch(long number) {
         if (lastTouched == null || lastTouched.number != number) {
             Touched known = touched.get(number);
- lastTouched = known != null ? known : touched.add(load(number));
+            lastTouched = known != null ? known : touched.add(load(number));
         }
         return lastTouched;
     }

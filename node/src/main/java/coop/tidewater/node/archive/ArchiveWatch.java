@@ -127,7 +127,7 @@ public final class ArchiveWatch implements AutoCloseable {
         try {
             ArchiveReader reader = connect.apply(archive.address());
             if (sample.height() > waived.height()) {
-                ledger.checkBlockIn(reader, sample.height());
+                ledger.checkBlockIn(reader, sample.height(), random);
             }
             if (sample.pages() > waived.pages()) {
                 ledger.checkPageIn(reader, sample.pages() - 1);

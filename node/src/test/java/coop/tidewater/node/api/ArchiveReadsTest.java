@@ -9,14 +9,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.Statement;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.lines.LineArchive;
 import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
@@ -28,11 +32,19 @@ import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -125,6 +138,69 @@ class ArchiveReadsTest {
             assertThat(failureOf(request))
                     .hasMessageContainingAll(servers.keySet().toArray(String[]::new));
         }
+    }
+
+    @Test
+    void aStatementAndAnOldReceiptComePastAnArchiveThatChangedALine() {
+        // The time of the first block, 1,000 ms, and then the number of the first action plus one.
+        String part = "lines/0/000000000064/part-0";
+        replace(liar, part, "\u00e8\u0007\u0001", "\u00e9\u0007\u0001");
+        assertThat(liar.get(part).orElseThrow()).isNotEqualTo(honest.get(part).orElseThrow());
+        assertThat(node.ledger.lines().volumeAt(1)).isEmpty();
+        for (int tries = 0; tries < 8; tries++) {
+            assertThat(Statement.of(client, 0, Statement.Period.ALL, present(0)).entries())
+                    .hasSize(3 + Post.PER_PAGE - 1);
+            assertThat(client.entryOf(0, 1).join().receipt()).isEqualTo(payments.receipt(1));
+        }
+        assertThatThrownBy(() -> audit(liar)).hasMessageContaining("the statements' lines");
+
+        honest.names().forEach(honest::delete);
+        try (var impatient = new LedgerClient(
+                node.network, List.of(node.api.address()), Patience.STANDARD.givingUpAfter(Duration.ofSeconds(2)))) {
+            assertThatThrownBy(() -> Statement.of(impatient, 0, Statement.Period.ALL, present(0))
+                            .read(_ -> {}))
+                    .hasMessageContainingAll(servers.keySet().toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void anOldPeriodBeginsFromAnArchivesProofButNotFromAForgedOne() {
+        var network = new LineArchive.Network() {
+            @Override
+            public Answer account(long account, long minPosition) {
+                return node.ledger.read(new Query.OfAccount(account));
+            }
+
+            @Override
+            public LineChain chainAt(long account, long position) {
+                throw new IllegalStateException("there is no gap");
+            }
+        };
+        var store = new MemoryArchive();
+        var everyVolumeIsFinal = new LineArchive(store, network, new LineArchive.Shape(1, 1));
+        everyVolumeIsFinal.add(0, new Segment(honest, 0).allBlocks());
+        long provedHeight = node.ledger.certified().header().height();
+        node.order(List.of(node.payment(0)));
+        var lookups = new Lookups(node.ledger, new ArchiveSource() {
+            @Override
+            public <T> T fromAny(String what, Function<ArchiveReader, T> readAndVerify) {
+                return readAndVerify.apply(store);
+            }
+        });
+        var request = new Request.AccountSince(0, node.timeMillis);
+
+        assertThat(((Response.Value) lookups.answer(request)).anchor().header().height())
+                .isEqualTo(provedHeight);
+
+        Answer truth = ((Response.Value) lookups.answer(request)).answer();
+        var out = new Encoder();
+        new Answer(truth.proof(), Anchor.of(node.signed(truth.anchor().header(), 2))).encode(out);
+        store.put("lines/2/000000000064/proofs", out.toBytes());
+        assertThatThrownBy(() -> lookups.answer(request)).isInstanceOf(UnprovedException.class);
+    }
+
+    private Reading<Account> present(long account) {
+        return client.readNewest(new Query.OfAccount(account)).join();
     }
 
     @Test

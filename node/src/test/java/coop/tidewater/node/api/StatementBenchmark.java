@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
  * The ledger, its disk, the API, the archive and the client are real, on loopback and in one process, with an uplink of 200 Mbit/s. There is
  * no consensus, and the actions are transfers among 2 million members that carry no signature. Block time is that of 8,000 actions a second.
  * It measures with all lines on the node, then with all but 100 MB in an archive's folder, and then follows feeds at 40,000 actions a second.
- * Each time it also runs the command, with NODE and NETWORK in its environment: see web/browser/statement.benchmark.ts.
+ * Each time it also runs the command, with COMMONS_NODE and COMMONS_NETWORK in its environment: see web/browser/statement.benchmark.ts.
  */
 final class StatementBenchmark {
     private static final int MEMBERS = 2_000_000;
@@ -167,7 +167,7 @@ final class StatementBenchmark {
         }
         if (!command.isEmpty()) {
             var other = new ProcessBuilder(command).inheritIO();
-            other.environment().putAll(Map.of("NODE", url(), "NETWORK", node.network.toString()));
+            other.environment().putAll(Map.of("COMMONS_NODE", url(), "COMMONS_NETWORK", node.network.toString()));
             other.start().waitFor();
         }
     }
