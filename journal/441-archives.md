@@ -46,3 +46,7 @@ Within a phase it swings between 970 and 1,390 as RocksDB compacts, so two singl
 ## Checked
 
 `./commons sim --first-seed 19000000 --seeds 1500` at `f8a1ad6a` kept every promise. In 273 of those seeds nodes dropped blocks, and in 319 posts.
+
+`./commons bench workloads/long-run.json --nodes 4 --member-factor 0.1 --state-gb 0.1 --keep-mb 20 --rate-factor 0.15 --node-setting snapshot-blocks=128`, just before `ffe529e5`, kept P1 to P8 and gave up none of 2.7 million actions.
+That is too few to fill RocksDB's own buffers early, so it says little of the disk. Two runs of seven nodes at half the rate were stopped: the first on the cut-off parts above, the second when other work
+took the machine's load to 120 and the nodes fell behind.
