@@ -46,7 +46,7 @@ function transaction(line: Line): string {
   );
 }
 
-/** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. */
+/** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. The format has no field for the opening balance, so that is a note. */
 export function statementAsOfx({ account, period, opening, closing, rows }: Statement, network: Uint8Array): string {
   const [from, until] = [ofxTime(period.from), ofxTime(period.until)];
   const payments = rows.filter(({ line }) => changeOf(line) !== 0n).map(({ line }) => transaction(line));
@@ -61,8 +61,7 @@ export function statementAsOfx({ account, period, opening, closing, rows }: Stat
 <BANKTRANLIST><DTSTART>${from}</DTSTART><DTEND>${until}</DTEND>
 ${payments.join("")}</BANKTRANLIST>
 <LEDGERBAL><BALAMT>${closing}</BALAMT><DTASOF>${until}</DTASOF></LEDGERBAL>
-<BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
-<VALUE>${opening}</VALUE><DTASOF>${from}</DTASOF></BAL></BALLIST>
+<MKTGINFO>Opening balance: ${opening}</MKTGINFO>
 </STMTRS></STMTTRNRS></BANKMSGSRSV1>
 </OFX>
 `;

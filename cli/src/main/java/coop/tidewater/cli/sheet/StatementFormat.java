@@ -44,7 +44,7 @@ public enum StatementFormat {
         }
     },
 
-    /** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. */
+    /** OFX 2.2. Credits are no currency, for which ISO 4217 has the code XXX. The format has no field for the opening balance, so that is a note. */
     OFX {
         @Override
         public void write(Statement statement, Hash network, Writer out) throws IOException {
@@ -75,11 +75,10 @@ public enum StatementFormat {
             out.write("""
                     </BANKTRANLIST>
                     <LEDGERBAL><BALAMT>%s</BALAMT><DTASOF>%s</DTASOF></LEDGERBAL>
-                    <BALLIST><BAL><NAME>Opening</NAME><DESC>Opening balance</DESC><BALTYPE>DOLLAR</BALTYPE>
-                    <VALUE>%s</VALUE><DTASOF>%s</DTASOF></BAL></BALLIST>
+                    <MKTGINFO>Opening balance: %s</MKTGINFO>
                     </STMTRS></STMTTRNRS></BANKMSGSRSV1>
                     </OFX>
-                    """.formatted(statement.closingBalance(), until, statement.read(_ -> {}), from));
+                    """.formatted(statement.closingBalance(), until, statement.read(_ -> {})));
         }
     };
 

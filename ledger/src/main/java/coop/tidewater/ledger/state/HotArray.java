@@ -82,7 +82,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         }
 
         private int slotOf(long number) {
-            int slot = (int) (number * SCATTER >>> Long.numberOfLeadingZeros(slots.length - 1L));
+            int slot = (int) ((number * SCATTER) >>> Long.numberOfLeadingZeros(slots.length - 1L));
             while (slots[slot] != 0 && all.get(slots[slot] - 1).number != number) {
                 slot = (slot + 1) & (slots.length - 1);
             }
