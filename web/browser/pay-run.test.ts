@@ -54,7 +54,8 @@ async function expectTheCommandsFiles(bob: Person, network: Network): Promise<vo
     if (format !== "ofx") continue;
     const { stdout, stderr } = spawnSync("ofxdump", [saved], { encoding: "utf8" });
     expect(stderr).not.toMatch(/ERROR/);
-    expect(stdout).toMatch(/Total money amount: 3\.00.*Total money amount: 70\.00.*Ledger balance: 1073\.00/s);
+    expect(stdout).toMatch(/Total money amount: 3\.00.*Total money amount: 70\.00/s);
+    expect(stdout).toContain("Ledger balance: 1073.00");
   }
   await bob.press("Back to the newest");
 }
