@@ -124,6 +124,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [301](301-one-failover-policy.md) One failover policy
 - [302](302-a-quick-start-on-a-phone.md) A quick start on a phone, and what open pages cost
 - [303](303-a-page-and-addresses-that-belong-to-nobody.md) A page that belongs to no node, and members who belong to none
+- [450](450-a-chain-in-every-account.md) A chain in every account, and lines on every node
+- [451](451-what-the-lines-cost.md) What the lines cost
+- [452](452-a-feed-that-keeps-up.md) A feed that keeps up
 - [430](430-a-hedge-must-not-be-carried-twice.md) A hedge must not be carried twice
 - [431](431-a-device-begins-in-its-own-zone.md) A device begins in its own zone
 - [432](432-a-first-visit-after-many-rosters.md) A first visit after many rosters
