@@ -67,6 +67,10 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [331](331-a-window-for-overload.md) Overload: a deep, fair queue behind a window
 - [332](332-credit-that-events-earn.md) Forwarding on credit that events earn
 - [333](333-a-proxy-that-fell-behind.md) Shorter answers, and a proxy that fell behind
+- [410](410-one-queue-out-of-three-hundred.md) One queue out of three hundred
+- [411](411-checks-by-age-and-ring.md) Which signature is checked next
+- [412](412-the-door-and-the-generator.md) What four real nodes were waiting for
+- [413](413-twice-the-peak.md) Twice the peak, and a gentler pay run
 
 ## The ledger
 
