@@ -3,6 +3,7 @@
  * library's `client.failover` is its twin and gives the reason for each number; docs/failover.txt holds the two alike.
  */
 export const LEAST_PATIENCE_MILLIS = 300;
+const LEAST_PATIENCE_IN_A_CROWD_MILLIS = 1_000;
 const ZONE_MILLIS = 60;
 const FAVOURITE_MILLIS = 600_000;
 const KEPT_CONNECTION_MILLIS = 60_000;
@@ -124,9 +125,10 @@ export class FailoverPolicy {
   }
 
   acknowledgementMillis(node: number, now: number): number {
-    const { roundTrip, connectedUntil } = this.#about(node);
+    const { roundTrip, connectedUntil, wasFound } = this.#about(node);
+    const least = wasFound ? LEAST_PATIENCE_IN_A_CROWD_MILLIS : 0;
     const handshake = now < connectedUntil ? 0 : 2 * roundTrip.mean(0);
-    return max(this.leastPatience, min(roundTrip.overdue(0) + handshake, MOST_PATIENCE_MILLIS));
+    return max(this.leastPatience, least, min(roundTrip.overdue(0) + handshake, MOST_PATIENCE_MILLIS));
   }
 
   answerMillis(): number {

@@ -16,6 +16,12 @@ public final class FailoverPolicy {
      */
     public static final long LEAST_PATIENCE_MILLIS = 300;
 
+    /**
+     * The same for a node that the device has found. Crowds of devices go there, and every hedge is one more handshake: if a
+     * moment's queue set them all hedging, their handshakes would keep it up for good.
+     */
+    private static final long LEAST_PATIENCE_IN_A_CROWD_MILLIS = 1_000;
+
     /** How many of the public addresses a device tries. Enough that nearly every device finds a few in its own zone. */
     public static final int NODES_DRAWN = 12;
 
@@ -175,7 +181,8 @@ public final class FailoverPolicy {
         Known asked = about(node);
         long handshake = nowMillis < asked.connectedUntilMillis ? 0 : 2 * asked.roundTrip.meanMillis(0);
         long usual = asked.roundTrip.overdueMillis(0) + handshake;
-        return Math.max(leastPatienceMillis, Math.min(usual, MOST_PATIENCE_MILLIS));
+        long least = asked.wasFound ? LEAST_PATIENCE_IN_A_CROWD_MILLIS : 0;
+        return Math.max(leastPatienceMillis, Math.clamp(usual, least, MOST_PATIENCE_MILLIS));
     }
 
     /** How long a node has to answer once it has shown that. */
