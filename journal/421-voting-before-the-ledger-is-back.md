@@ -31,6 +31,8 @@ What helped there was another choice. A third killed for 30 s of the peak, at 10
 The hot state has grown to 200 MB, a snapshot's blocks must still be applied afterwards, and blocks are applied while they come. So the limit is now 2.5 million actions.
 **It has a price:** voters whose links are full are late more often. Seven times as many elections took an extra round, and the others' p99 rose by a fifth in that run.
 
+At 300 nodes (`--scenario third-back`) they vote after 16.9 / 23.1 s, so 6 s after the median one has started, and have their state after 34.9 / 54.9.
+
 **`crashes.json` at 300 nodes**, fixed client, with that day's other changes to gossip too: p50 1,318 and p99 3,719 ms. By the p99 of the actions due in each second:
 
 | | s |

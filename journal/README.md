@@ -104,6 +104,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [420](420-every-answer-in-slices.md) Every answer in slices, and blocks one by one
 - [421](421-voting-before-the-ledger-is-back.md) Voting before the ledger is back
 - [422](422-relaying-for-a-node-that-lags.md) Relaying for a node that lags
+- [423](423-starting-and-four-nodes.md) Starting quickly, and four nodes on one machine
 - [311](311-snapshot-chunks-and-staging.md) Snapshots in bounded chunks, beside a good state
 - [440](440-room-on-the-disks.md) Room on the disks
 - [441](441-archives.md) Archives

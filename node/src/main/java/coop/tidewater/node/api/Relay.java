@@ -133,13 +133,13 @@ final class Relay {
             } else if (frame instanceof Frame.Reply(long tag, Response response)) {
                 Relayed relayed = open.get(tag);
                 if (relayed != null && relayed.peer == peer && open.remove(tag, relayed)) {
-                    conclude(relayed, response);
+                    conclude(tag, relayed, response);
                 }
             }
         }
     }
 
-    private void conclude(Relayed relayed, Response response) {
+    private void conclude(long tag, Relayed relayed, Response response) {
         Optional<Response> proved = Optional.empty();
         boolean hasFailed = response instanceof Problem problem && problem.code() == Code.NOT_READY;
         try {
@@ -148,8 +148,13 @@ final class Relay {
             hasFailed = true;
         }
         proved.ifPresentOrElse(relayed.ticket::answer, () -> giveUp(relayed));
-        if (hasFailed) {
-            failedNanos.put(relayed.peer, System.nanoTime());
+        if (hasFailed && failedNanos.put(relayed.peer, System.nanoTime()) == null) {
+            // A peer that is full refuses one request, and does not read those behind it.
+            open.forEach((later, other) -> {
+                if (later > tag && other.peer == relayed.peer && open.remove(later, other)) {
+                    giveUp(other);
+                }
+            });
         }
     }
 

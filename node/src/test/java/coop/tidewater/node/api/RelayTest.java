@@ -97,6 +97,16 @@ class RelayTest implements Host, Asker {
         assertIs(Code.NOT_READY, exchange(new Request.Read(PAYEE, 0), new Response.Value(oldRead)));
     }
 
+    @Test
+    void whatWasSentBehindARequestThatFoundThePeerFullIsNotLeftToTimeOut() {
+        var _ = relay.take(List.of(new Ticket(this, 0, read, 0), new Ticket(this, 1, read, 0)), _ -> true);
+        var out = new Encoder();
+        new Frame.Reply(asked.getFirst().tag(), new Problem(Code.NOT_READY, "")).encode(out);
+        relay.receive(PEER, new Decoder(out.toBytes()));
+
+        assertThat(answers).hasSize(2).allSatisfy(answer -> assertIs(Code.NOT_READY, answer));
+    }
+
     private Response.Receipted receiptOf(Action action) {
         return new Response.Receipted(receipts.receipt(receipts.actionId(0).equals(action.id()) ? 0 : 1));
     }
