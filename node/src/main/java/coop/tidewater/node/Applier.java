@@ -14,7 +14,6 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.Restorer;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

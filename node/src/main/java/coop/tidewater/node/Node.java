@@ -177,11 +177,11 @@ public final class Node implements AutoCloseable {
                 seed);
         announce(genesis, start, keys);
         var settings = ReplicaSettings.standard(
-                        config.eventMillis(),
-                        config.uplinkBytesPerSecond(),
-                        config.sharesChecking(),
-                        config.replayLimit())
-                .withMempool(budget.mempoolBytes());
+                config.eventMillis(),
+                config.uplinkBytesPerSecond(),
+                config.sharesChecking(),
+                config.replayLimit(),
+                budget.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         // The handshakes go on while the replica reads its events. What the peers send waits for it.
         mesh.start();

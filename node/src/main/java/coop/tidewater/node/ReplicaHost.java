@@ -1,11 +1,11 @@
 package coop.tidewater.node;
 
+import coop.tidewater.node.api.GraphSnapshot;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.AdmissionPolicy;
-import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.Submission;
@@ -68,7 +68,7 @@ record ReplicaHost(
     @Override
     public CompletableFuture<GraphSnapshot> graphSnapshot() {
         var snapshot = new CompletableFuture<GraphSnapshot>();
-        loop.post(replica -> snapshot.complete(replica.graphSnapshot()));
+        loop.post(replica -> snapshot.complete(GraphSnapshot.of(replica.graph(), replica.roster(), replica::reaches)));
         return snapshot;
     }
 

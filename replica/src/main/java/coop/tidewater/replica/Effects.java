@@ -55,10 +55,10 @@ public interface Effects {
     /** The oldest applied block that lacked a certificate has one: receipts and reads may now hang from it. */
     void certify(CertifiedHeader certified);
 
-    /** Goes to the {@link Restorer}, after all that the ledger was given before. */
+    /** Starts the ledger afresh from this snapshot, after all that it was given before. It ends in {@link Replica#restored}. */
     void restore(Anchor snapshot, List<EpochChange> changes);
 
-    /** Goes to the {@link Restorer}, on the same thread. */
+    /** Has the ledger check and keep a chunk, in the same order, then calls {@link Replica#checked}. */
     void keep(int peer, PieceId id, byte[] chunk);
 
     /** A new epoch has begun, with these peers. */

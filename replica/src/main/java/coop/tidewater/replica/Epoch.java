@@ -106,8 +106,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         graph = new Hashgraph(roster.size(), settings.rulesOf(roster), settings.memo(), tickets);
         var slowdown = new Slowdown(roster.size(), roster.tolerated(), self, pace.eventMillis(), graph::decidedRound);
         tips = new Tips(roster, pace, graph, peers.reputation(), clock);
-        buffer = new EventBuffer(
-                roster, pace, graph, tips, slowdown, peers, sendQueue, signatures, clock, counters, this);
+        buffer = new EventBuffer(roster, pace, graph, tips, slowdown, peers, signatures, clock, counters, this);
         voteFirst = new VoteFirst(
                 certifier,
                 graph,
@@ -126,7 +125,7 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
                 guard::signedRound,
                 voteFirst::isWilling);
         vouching = new Vouching(roster, pace, graph, tips, certifier, peers, effects, clock, counters);
-        forks = new ForkDetector(roster, graph, tips, peers, sendQueue, clock, counters);
+        forks = new ForkDetector(roster, graph, tips, peers, clock, counters);
         pacer = new Pacer(roster, pace, graph, tips, guard, slowdown, tempo, sendQueue.link(), clock);
         creator = certifier.isSeated()
                 ? new EventCreator(

@@ -4,6 +4,7 @@ import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
+import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -23,7 +24,6 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Durability;
-import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.ReplicaSettings;
@@ -33,7 +33,6 @@ import coop.tidewater.replica.host.Start;
 import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.mempool.Mempool;
-import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
@@ -61,7 +60,6 @@ import java.util.SplittableRandom;
  * gathers the certificate that receipts hang from.
  */
 public final class Replica {
-
     private final ReplicaSettings settings;
     private final SignatureChecks signatures;
     private final Effects effects;
@@ -96,20 +94,19 @@ public final class Replica {
         this.clock = clock;
         signatures = new SignatureChecks(start.network(), signer);
         durability = new Durability(effects);
-        peers = new Peers(
-                start.roster(), start.self(), new Reputation(clock, counters), new SplittableRandom(start.seed()));
-        sendQueue = new SendQueue(effects, clock, new LinkEstimate(clock));
+        sendQueue = new SendQueue(effects, clock);
+        var reputation = new Reputation(clock, counters);
+        peers = new Peers(start.roster(), start.self(), reputation, sendQueue, new SplittableRandom(start.seed()));
         mempool = new Mempool(peers, sendQueue, clock, counters, effects, tempo, settings.mempoolBytes());
         certifier = new Certifier(
-                signatures, durability, peers, sendQueue, effects, clock, counters, start.certified(), start.roster());
+                signatures, durability, peers, effects, clock, counters, start.certified(), start.roster());
         if (!start.hasState()) {
             certifier.suspend();
         }
-        downloader = new Downloader(peers, sendQueue, clock, settings.mempoolBytes());
+        downloader = new Downloader(peers, clock, settings.mempoolBytes());
         blockSync = new BlockSync(certifier, settings, peers, downloader, clock, counters);
         chunks = new ChunkFetcher(downloader, effects, clock, counters);
-        snapshotSync = new SnapshotSync(
-                settings, peers, effects, counters, certifier, signatures, sendQueue, downloader, chunks);
+        snapshotSync = new SnapshotSync(settings, peers, effects, counters, certifier, signatures, downloader, chunks);
         syncServer = new SyncServer(effects, sendQueue, clock);
         diskIsOriginal = start.diskIsOriginal();
         logged = new ArrayList<>(start.logged());
@@ -186,7 +183,7 @@ public final class Replica {
             counters.add(Mark.MESSAGES_OVER_LIMIT);
             return;
         }
-        sendQueue.send(peer, new Message.Echo(status.token()));
+        peers.send(peer, new Message.Echo(status.token()));
         peers.get(peer).claims(status.epoch(), status.votesFirst());
         peers.claims(peer, status.certifiedHeight(), certifier.certified().height());
         epoch.receive(peer, status);
@@ -264,15 +261,18 @@ public final class Replica {
         syncServer.served(peer, answer);
     }
 
-    void lacks(Shortfall shortfall) {
+    /** The ledger says, unasked, which pieces of state it lacks. */
+    public void lacks(Shortfall shortfall) {
         chunks.need(shortfall);
     }
 
-    void checked(int peer, PieceId id, int bytes, Delivery delivery) {
+    /** Answers {@link Effects#keep}. */
+    public void checked(int peer, PieceId id, int bytes, Delivery delivery) {
         chunks.checked(peer, id, bytes, delivery);
     }
 
-    void restored(BlockHeader snapshot, Applied head) {
+    /** Answers {@link Effects#restore}, once the ledger is whole. */
+    public void restored(BlockHeader snapshot, Applied head) {
         snapshotSync.restored(snapshot, head);
     }
 
@@ -391,8 +391,17 @@ public final class Replica {
                 waitingFor);
     }
 
-    public GraphSnapshot graphSnapshot() {
-        return GraphSnapshot.of(epoch.graph, epoch.roster, id -> id == peers.self() || peers.isConnected(id));
+    /** Only to be read, and only on the replica's thread. */
+    public Hashgraph graph() {
+        return epoch.graph;
+    }
+
+    public Roster roster() {
+        return epoch.roster;
+    }
+
+    public boolean reaches(int seat) {
+        return seat == peers.self() || peers.isConnected(seat);
     }
 
     public Counters counters() {

@@ -1,7 +1,7 @@
 /**
  * The protocol between nodes, as one state machine with no I/O, threads or locks. Start at {@link Replica}, which takes the inputs,
  * and {@link Effects}, which is all that it asks of the world. {@link Tuning} has the durations and shares. {@link Epoch} ties
- * dag/, verify/ and create/ to one roster, and {@link Restorer} brings snapshots to the ledger. Each package uses only those above it.
+ * dag/, verify/ and create/ to one roster. Each package uses only those above it.
  *
  * <pre>
  * wire/      what nodes say to each other

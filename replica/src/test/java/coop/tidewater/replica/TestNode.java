@@ -32,14 +32,14 @@ public final class TestNode implements Clock {
     public final List<Sent> sent = new ArrayList<>();
     public final Counters counters = new Counters();
     public final Reputation reputation = new Reputation(this, counters);
-    public final LinkEstimate link = new LinkEstimate(this);
     public final Effects effects = (Effects) Proxy.newProxyInstance(
             Effects.class.getClassLoader(),
             new Class<?>[] {Effects.class},
             (_, method, arguments) -> method.getName().equals("send")
                     ? sent.add(new Sent((int) arguments[0], (Message) arguments[1]))
                     : null);
-    public final SendQueue sendQueue = new SendQueue(effects, this, link);
+    public final SendQueue sendQueue = new SendQueue(effects, this);
+    public final LinkEstimate link = sendQueue.link();
     public final Roster roster;
     public final Peers peers;
 
@@ -49,7 +49,7 @@ public final class TestNode implements Clock {
         List<Seat> seats =
                 IntStream.range(0, rosterSize).mapToObj(TestNode::seat).toList();
         roster = new Roster(0, seats);
-        peers = new Peers(roster, 0, reputation, new SplittableRandom(1));
+        peers = new Peers(roster, 0, reputation, sendQueue, new SplittableRandom(1));
         seats.stream().skip(1).forEach(seat -> peers.connected(seat.id(), seat.nodeKey()));
         link.configure(Pace.TARGET_UPLINK_BYTES_PER_SECOND);
     }

@@ -2,6 +2,7 @@ package coop.tidewater.lab.liar;
 
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
+import coop.tidewater.node.api.GraphSnapshot;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
@@ -18,7 +19,6 @@ import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
-import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.Submission;

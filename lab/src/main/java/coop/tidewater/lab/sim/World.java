@@ -17,6 +17,9 @@ import java.util.SplittableRandom;
 
 /** Everything in one run: the machines, the network between them, their clients, and the monitor. */
 final class World {
+    /** What a node with the shipped heap has. */
+    private static final long MEMPOOL_BYTES = 384 << 20;
+
     /** Enough that drawing 40,000 actions a second keeps no thread waiting. Fixed, as it decides the run. */
     private static final int CROWDS_AT_SCALE = 4;
 
@@ -44,7 +47,11 @@ final class World {
         genesis = initialState.genesis();
         eventChecks = new EventChecks(genesis.hash());
         settings = new ReplicaSettings(
-                plan.rules(), plan.pace(), plan.isRealistic() ? Memo.NONE : new Memo(), initialState.replayLimit());
+                plan.rules(),
+                plan.pace(),
+                plan.isRealistic() ? Memo.NONE : new Memo(),
+                initialState.replayLimit(),
+                MEMPOOL_BYTES);
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         var random = new SplittableRandom(plan.seed());
         int crowdCount = plan.isRealistic() ? 1 : CROWDS_AT_SCALE;

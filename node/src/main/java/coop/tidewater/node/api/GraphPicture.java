@@ -2,7 +2,6 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.replica.host.GraphSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.AdmissionPolicy;
-import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import java.util.List;

@@ -38,7 +38,6 @@ import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.replica.host.AdmissionPolicy;
-import coop.tidewater.replica.host.GraphSnapshot;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import io.netty.util.concurrent.DefaultThreadFactory;

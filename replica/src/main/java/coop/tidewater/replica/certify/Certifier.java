@@ -22,7 +22,6 @@ import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * block, from a peer; whichever is first is applied, and the other is then only a confirmation.
  */
 public final class Certifier {
-
     /** A block on its way. */
     private static final class Pending {
         final long beganMillis;
@@ -74,7 +72,6 @@ public final class Certifier {
     private final SignatureChecks signatures;
     private final Durability durability;
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Effects effects;
     private final Clock clock;
     private final Counters counters;
@@ -105,7 +102,6 @@ public final class Certifier {
             SignatureChecks signatures,
             Durability durability,
             Peers peers,
-            SendQueue sendQueue,
             Effects effects,
             Clock clock,
             Counters counters,
@@ -114,7 +110,6 @@ public final class Certifier {
         this.signatures = signatures;
         this.durability = durability;
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.effects = effects;
         this.clock = clock;
         this.counters = counters;
@@ -307,7 +302,7 @@ public final class Certifier {
                         _ -> peers.chooseNear(peer -> peer.height() >= height - FRESH_ROUNDS && peer.height() < height))
                 .filter(Objects::nonNull)
                 .distinct()
-                .forEach(near -> sendQueue.send(near.id, new Message.Certified(block)));
+                .forEach(near -> peers.send(near.id, new Message.Certified(block)));
     }
 
     /** The peer may have missed them, and may be unable to certify without them. */
@@ -315,7 +310,7 @@ public final class Certifier {
         for (int offset = 0; offset < pending.size(); offset++) {
             BlsSignature share = pending.get(offset).ownShare;
             if (share != null) {
-                sendQueue.send(peer, new Message.Share(certified.height() + 1 + offset, certified.height(), share));
+                peers.send(peer, new Message.Share(certified.height() + 1 + offset, certified.height(), share));
             }
         }
     }
@@ -364,8 +359,7 @@ public final class Certifier {
 
     private BlsSignature share(Applied block) {
         BlsSignature signature = signatures.signer().signBlock(block.hash());
-        sendQueue.broadcast(
-                peers.seatedIds(), new Message.Share(block.header().height(), certified.height(), signature));
+        peers.sendToSeated(new Message.Share(block.header().height(), certified.height(), signature));
         return signature;
     }
 

@@ -23,7 +23,6 @@ import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
@@ -77,7 +76,6 @@ public final class EventBuffer {
             Tips tips,
             Slowdown slowdown,
             Peers peers,
-            SendQueue sendQueue,
             SignatureChecks signatures,
             Clock clock,
             Counters counters,
@@ -91,7 +89,7 @@ public final class EventBuffer {
         this.counters = counters;
         this.listener = listener;
         this.buffered = new BufferedEvents(roster.size(), slowdown);
-        this.missing = new MissingEvents(roster, pace, tips, buffered, peers, sendQueue, clock, counters);
+        this.missing = new MissingEvents(roster, pace, tips, buffered, peers, clock, counters);
         this.budgets = new Budgets(roster.size(), pace, slowdown, clock);
         this.pushes = new Pushes(roster.size(), pace, graph, buffered);
     }

@@ -15,7 +15,6 @@ import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,7 +36,6 @@ public final class ForkDetector {
     private final Hashgraph graph;
     private final Tips tips;
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Clock clock;
     private final Counters counters;
     private final Map<Integer, Caught> forkers = new HashMap<>();
@@ -48,19 +46,11 @@ public final class ForkDetector {
     private final PriorityQueue<Accusation> accusations =
             new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
 
-    public ForkDetector(
-            Roster roster,
-            Hashgraph graph,
-            Tips tips,
-            Peers peers,
-            SendQueue sendQueue,
-            Clock clock,
-            Counters counters) {
+    public ForkDetector(Roster roster, Hashgraph graph, Tips tips, Peers peers, Clock clock, Counters counters) {
         this.roster = roster;
         this.graph = graph;
         this.tips = tips;
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.clock = clock;
         this.counters = counters;
     }
@@ -111,8 +101,7 @@ public final class ForkDetector {
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }
         if (!unheeded.isEmpty()) {
-            sendQueue.send(
-                    seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
+            peers.send(seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
         }
     }
 

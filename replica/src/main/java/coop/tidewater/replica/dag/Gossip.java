@@ -131,7 +131,7 @@ public final class Gossip {
             inventoryMillis = clock.nowMillis() + LOOK_MILLIS;
             Peer near = peers.chooseNear(peer -> hasReached(peer, 1));
             if (near != null) {
-                sendQueue.send(near.id, new Message.Inventory(roster.epoch(), arrivals.slots()));
+                peers.send(near.id, new Message.Inventory(roster.epoch(), arrivals.slots()));
             }
         }
         return clock.nowMillis() < inventoryMillis ? inventoryMillis : Long.MAX_VALUE;
@@ -167,7 +167,7 @@ public final class Gossip {
                 && event.round() >= certifier.certifiedRound()
                 && !tips.isForker(event.creator())
                 && relays.shouldAskFor(event.creator())) {
-            sendQueue.send(sender, new Message.Pull(roster.epoch(), List.of(EventRequest.after(event))));
+            peers.send(sender, new Message.Pull(roster.epoch(), List.of(EventRequest.after(event))));
             counters.add(Mark.RELAYS_ASKED);
         }
     }
@@ -235,7 +235,7 @@ public final class Gossip {
         if (canWait) {
             sendQueue.sendLater(Lane.OLD_EVENTS, peer, message);
         } else {
-            sendQueue.send(peer, message);
+            peers.send(peer, message);
         }
         counters.add(Mark.EVENTS_SERVED);
         return true;
@@ -247,7 +247,7 @@ public final class Gossip {
         var yourNewest =
                 Optional.ofNullable(creator < 0 ? null : tips.of(creator)).map(Event::signedHeader);
         long round = Math.max(Math.max(graph.highestRound(), certifier.certifiedRound()), signedRound.getAsLong());
-        sendQueue.send(
+        peers.send(
                 peer,
                 new Message.Status(
                         roster.epoch(),

@@ -17,7 +17,6 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
@@ -49,7 +48,6 @@ final class MissingEvents {
     private final Tips tips;
     private final BufferedEvents buffered;
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Clock clock;
     private final Counters counters;
     private final Fetcher<EventRequest> fetcher;
@@ -59,19 +57,11 @@ final class MissingEvents {
     private final SortedMap<Integer, List<EventRequest>> unsent = new TreeMap<>();
 
     MissingEvents(
-            Roster roster,
-            Pace pace,
-            Tips tips,
-            BufferedEvents buffered,
-            Peers peers,
-            SendQueue sendQueue,
-            Clock clock,
-            Counters counters) {
+            Roster roster, Pace pace, Tips tips, BufferedEvents buffered, Peers peers, Clock clock, Counters counters) {
         this.roster = roster;
         this.tips = tips;
         this.buffered = buffered;
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.clock = clock;
         this.counters = counters;
         this.delayMillis = pace.pullDelayMillis();
@@ -329,7 +319,7 @@ final class MissingEvents {
         long nextMillis = fetcher.tick();
         unsent.forEach((peer, requests) -> requests.stream()
                 .gather(Gatherers.windowFixed(Message.Pull.MAX_WANTS))
-                .forEach(some -> sendQueue.send(peer, new Message.Pull(roster.epoch(), some))));
+                .forEach(some -> peers.send(peer, new Message.Pull(roster.epoch(), some))));
         unsent.clear();
         return nextMillis;
     }

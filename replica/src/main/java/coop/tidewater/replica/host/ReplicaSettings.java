@@ -12,19 +12,13 @@ import java.util.function.IntFunction;
  */
 public record ReplicaSettings(
         IntFunction<Rules> rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit, long mempoolBytes) {
-    /** What a node with the shipped heap has. */
-    private static final long USUAL_MEMPOOL_BYTES = 384 << 20;
-
-    public ReplicaSettings(IntFunction<Rules> rules, IntFunction<Pace> pace, Memo memo, ReplayLimit replayLimit) {
-        this(rules, pace, memo, replayLimit, USUAL_MEMPOOL_BYTES);
-    }
-
-    public ReplicaSettings withMempool(long bytes) {
-        return new ReplicaSettings(rules, pace, memo, replayLimit, bytes);
-    }
 
     public static ReplicaSettings standard(
-            int eventMillis, long uplinkBytesPerSecond, boolean sharesChecking, ReplayLimit replayLimit) {
+            int eventMillis,
+            long uplinkBytesPerSecond,
+            boolean sharesChecking,
+            ReplayLimit replayLimit,
+            long mempoolBytes) {
         return new ReplicaSettings(
                 Rules::standard,
                 size -> Pace.of(
@@ -33,7 +27,8 @@ public record ReplicaSettings(
                         uplinkBytesPerSecond,
                         sharesChecking),
                 Memo.NONE,
-                replayLimit);
+                replayLimit,
+                mempoolBytes);
     }
 
     public Rules rulesOf(Roster roster) {

@@ -4,7 +4,7 @@
  * <pre>
  * At the start       Start, ReplicaSettings, Pace, ReplayLimit, Clock, Signer
  * Clients' actions   IncomingAction, AdmissionPolicy, Submission
- * Reports            Progress, Counters, GraphSnapshot
+ * Reports            Progress, Counters
  * Shared tools       Durability, SignatureChecks, Tempo, FairQueue, FairShare, TokenBucket
  * </pre>
  */

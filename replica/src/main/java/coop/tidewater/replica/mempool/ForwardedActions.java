@@ -9,18 +9,18 @@ import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Message.ForwardBatch;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Items that this node carries once, in its next event, with no further duty: peers' batches, and proofs of forks. */
 public final class ForwardedActions {
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Effects effects;
     private final Clock clock;
     private final Counters counters;
@@ -29,20 +29,15 @@ public final class ForwardedActions {
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
     private final IdentityHashMap<ForwardBatch, Peer> senders = new IdentityHashMap<>();
 
+    /** By peer. Until then its batches are declined unseen, so that asking more often wins no more room. */
+    private final Map<Integer, Long> declinedUntilMillis = new HashMap<>();
+
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
 
-    ForwardedActions(
-            Peers peers,
-            SendQueue sendQueue,
-            Effects effects,
-            Clock clock,
-            Counters counters,
-            Uplink uplink,
-            SeenCache seen) {
+    ForwardedActions(Peers peers, Effects effects, Clock clock, Counters counters, Uplink uplink, SeenCache seen) {
         this.seen = seen;
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.effects = effects;
         this.clock = clock;
         this.counters = counters;
@@ -70,22 +65,22 @@ public final class ForwardedActions {
         if (batch.items().isEmpty()) {
             return;
         }
-        Peer sender = peers.get(peer);
         long now = clock.nowMillis();
-        boolean isHeard = !sender.isDeclined(now) && !peers.reputation().isSuspect(peer, Role.SENDER);
+        boolean isHeard = now >= declinedUntilMillis.getOrDefault(peer, 0L)
+                && !peers.reputation().isSuspect(peer, Role.SENDER);
         if (isHeard
                 && isCreating
                 && sizeBytes < uplink.hospitableBytes()
                 && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES) {
             sizeBytes += batch.sizeBytes();
-            senders.put(batch, sender);
+            senders.put(batch, peers.get(peer));
             effects.screen(batch);
         } else {
             if (isHeard) {
-                sender.declineUntil(now + uplink.eventMillis());
+                declinedUntilMillis.put(peer, now + uplink.eventMillis());
             }
             counters.add(Mark.FORWARDS_DECLINED);
-            sendQueue.send(peer, new Message.Declined(batch.number()));
+            peers.send(peer, new Message.Declined(batch.number()));
         }
     }
 

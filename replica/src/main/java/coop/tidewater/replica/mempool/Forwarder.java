@@ -15,7 +15,6 @@ import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Rate;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message.ForwardBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +65,6 @@ public final class Forwarder {
     }
 
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Clock clock;
     private final Counters counters;
     private final Uplink uplink;
@@ -81,7 +79,6 @@ public final class Forwarder {
 
     Forwarder(
             Peers peers,
-            SendQueue sendQueue,
             Clock clock,
             Counters counters,
             Uplink uplink,
@@ -89,7 +86,6 @@ public final class Forwarder {
             Consumer<Outgoing> delivered,
             Consumer<Outgoing> givenBack) {
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.clock = clock;
         this.counters = counters;
         this.uplink = uplink;
@@ -104,7 +100,7 @@ public final class Forwarder {
      * A node that lags does so with every action, since its acknowledgement comes too late to keep the client from repeating it.
      */
     Meeting meet(Outgoing action, Mempool.View view) {
-        if (!(action.action.isRepeat() || sendQueue.link().isLagging()) || action.attempts > 0) {
+        if (!(action.action.isRepeat() || peers.link().isLagging()) || action.attempts > 0) {
             return Meeting.NOWHERE;
         }
         var draws = new SplittableRandom(action.item.tag());
@@ -173,7 +169,7 @@ public final class Forwarder {
         to.unseen.add(batch);
         to.unseenBytes += batch.bytes;
         to.loadBytes.add(clock.nowMillis(), batch.bytes);
-        sendQueue.send(
+        peers.send(
                 to.peer.id,
                 new ForwardBatch(
                         batch.number,
@@ -212,7 +208,7 @@ public final class Forwarder {
         round = view.round();
         // A node that has just turned slow still takes its peers for as near as they were.
         long patienceMillis =
-                sendQueue.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+                peers.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
                 long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);

@@ -98,8 +98,8 @@ public final class Mempool {
         this.counters = counters;
         this.backlog = new Backlog(memoryBytes);
         this.uplink = new Uplink(sendQueue, tempo, clock);
-        this.forwarder = new Forwarder(peers, sendQueue, clock, counters, uplink, seen, this::await, again::addLast);
-        this.forwarded = new ForwardedActions(peers, sendQueue, effects, clock, counters, uplink, seen);
+        this.forwarder = new Forwarder(peers, clock, counters, uplink, seen, this::await, again::addLast);
+        this.forwarded = new ForwardedActions(peers, effects, clock, counters, uplink, seen);
     }
 
     public Uplink uplink() {

@@ -19,7 +19,7 @@ public final class LinkEstimate {
     private long unqueuedMillis;
     private long promptMillis;
 
-    public LinkEstimate(Clock clock) {
+    LinkEstimate(Clock clock) {
         this.clock = clock;
     }
 

@@ -47,9 +47,6 @@ public final class Peer {
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
 
-    /** Until then its batches are declined unseen, so that asking more often wins no more room. */
-    private long declinedUntilMillis;
-
     Peer(int id) {
         this.id = id;
     }
@@ -99,14 +96,6 @@ public final class Peer {
 
     public long pushedMillis() {
         return pushedMillis;
-    }
-
-    public void declineUntil(long millis) {
-        declinedUntilMillis = millis;
-    }
-
-    public boolean isDeclined(long nowMillis) {
-        return nowMillis < declinedUntilMillis;
     }
 
     public boolean maySendStatus(long nowMillis) {

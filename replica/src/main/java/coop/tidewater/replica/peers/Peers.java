@@ -7,6 +7,7 @@ import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,10 +16,11 @@ import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The other nodes, by id. */
+/** The other nodes, by id: what is known of them, and the way to them. */
 public final class Peers {
     private final RandomGenerator random;
     private final Reputation reputation;
+    private final SendQueue sendQueue;
 
     /** In random order, so that liars cannot line up in it. */
     private final List<Peer> seated = new ArrayList<>();
@@ -31,8 +33,9 @@ public final class Peers {
     private Roster roster;
     private final int self;
 
-    public Peers(Roster roster, int self, Reputation reputation, RandomGenerator random) {
+    public Peers(Roster roster, int self, Reputation reputation, SendQueue sendQueue, RandomGenerator random) {
         this.reputation = reputation;
+        this.sendQueue = sendQueue;
         this.roster = roster;
         this.self = self;
         this.random = random;
@@ -41,6 +44,10 @@ public final class Peers {
     /** The id of this node's seat. */
     public int self() {
         return self;
+    }
+
+    public LinkEstimate link() {
+        return sendQueue.link();
     }
 
     public Reputation reputation() {
@@ -100,8 +107,12 @@ public final class Peers {
         return seated;
     }
 
-    public int[] seatedIds() {
-        return seated.stream().mapToInt(peer -> peer.id).toArray();
+    public void send(int id, Message message) {
+        sendQueue.send(id, message);
+    }
+
+    public void sendToSeated(Message message) {
+        sendQueue.broadcast(seated.stream().mapToInt(peer -> peer.id).toArray(), message);
     }
 
     public boolean reachSupermajority() {

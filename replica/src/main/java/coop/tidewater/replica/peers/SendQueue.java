@@ -31,7 +31,7 @@ public final class SendQueue {
 
     private record Waiting(int peer, Message message) {}
 
-    private static final class Backlog {
+    private static final class LaneQueue {
         final Queue<Waiting> messages = new ArrayDeque<>();
         long bytes;
 
@@ -45,8 +45,8 @@ public final class SendQueue {
     private final Rate urgentBytes = new Rate();
     private final Rate clientBytes = new Rate();
     private final TokenBucket spareBytes = new TokenBucket();
-    private final List<Backlog> backlogs =
-            Stream.generate(Backlog::new).limit(Lane.values().length).toList();
+    private final List<LaneQueue> queues =
+            Stream.generate(LaneQueue::new).limit(Lane.values().length).toList();
 
     /** This node's newest event, and the peers that are still to get it. */
     private List<Message> pushed = List.of();
@@ -56,22 +56,22 @@ public final class SendQueue {
     /** When the link will have sent the pushes that it has been given. */
     private double pushedUntilMillis;
 
-    public SendQueue(Effects effects, Clock clock, LinkEstimate link) {
+    public SendQueue(Effects effects, Clock clock) {
         this.effects = effects;
         this.clock = clock;
-        this.link = link;
+        this.link = new LinkEstimate(clock);
     }
 
     public LinkEstimate link() {
         return link;
     }
 
-    public void send(int peer, Message message) {
+    void send(int peer, Message message) {
         urgentBytes.add(clock.nowMillis(), message.sizeBytes());
         effects.send(peer, message);
     }
 
-    public void broadcast(int[] peers, Message message) {
+    void broadcast(int[] peers, Message message) {
         urgentBytes.add(clock.nowMillis(), peers.length * message.sizeBytes());
         effects.broadcast(peers, message);
     }
@@ -109,19 +109,19 @@ public final class SendQueue {
 
     /** The caller bounds what waits, by {@link #waitingBytes}. */
     public void sendLater(Lane lane, int peer, Message message) {
-        backlog(lane).messages.add(new Waiting(peer, message));
-        backlog(lane).bytes += message.sizeBytes();
+        queueOf(lane).messages.add(new Waiting(peer, message));
+        queueOf(lane).bytes += message.sizeBytes();
     }
 
     public long waitingBytes(Lane lane) {
-        return backlog(lane).bytes;
+        return queueOf(lane).bytes;
     }
 
     /** An answer must not reach the peer's next link, where nobody has asked for it. */
     public void disconnected(int peer) {
-        for (Backlog backlog : backlogs) {
-            backlog.messages.removeIf(waiting -> waiting.peer == peer);
-            backlog.bytes = backlog.messages.stream()
+        for (LaneQueue queue : queues) {
+            queue.messages.removeIf(waiting -> waiting.peer == peer);
+            queue.bytes = queue.messages.stream()
                     .mapToLong(waiting -> waiting.message.sizeBytes())
                     .sum();
         }
@@ -129,8 +129,8 @@ public final class SendQueue {
 
     /** They are of no use to a peer once this node has left their epoch: it needs the blocks. */
     public void dropOldEvents() {
-        backlog(Lane.OLD_EVENTS).messages.clear();
-        backlog(Lane.OLD_EVENTS).bytes = 0;
+        queueOf(Lane.OLD_EVENTS).messages.clear();
+        queueOf(Lane.OLD_EVENTS).bytes = 0;
     }
 
     public double clientShare() {
@@ -160,7 +160,7 @@ public final class SendQueue {
     }
 
     private long sendWaiting() {
-        for (Backlog next = nextLane(); next != null; next = nextLane()) {
+        for (LaneQueue next = nextLane(); next != null; next = nextLane()) {
             double perSecond = spareBytesPerSecond();
             double balance = spareBytes.refill(clock.nowMillis(), perSecond, perSecond * BURST_MILLIS / 1000);
             if (balance < 0) {
@@ -171,24 +171,24 @@ public final class SendQueue {
         return Long.MAX_VALUE;
     }
 
-    private @Nullable Backlog nextLane() {
-        return backlogs.stream()
-                .filter(backlog -> backlog.bytes > 0)
-                .min(Comparator.comparingLong(backlog -> backlog.sentBytes))
+    private @Nullable LaneQueue nextLane() {
+        return queues.stream()
+                .filter(queue -> queue.bytes > 0)
+                .min(Comparator.comparingLong(queue -> queue.sentBytes))
                 .orElse(null);
     }
 
-    private void sendNext(Backlog backlog) {
-        backlogs.forEach(other -> other.sentBytes = Math.max(other.sentBytes, backlog.sentBytes));
-        Waiting next = backlog.messages.remove();
+    private void sendNext(LaneQueue queue) {
+        queues.forEach(other -> other.sentBytes = Math.max(other.sentBytes, queue.sentBytes));
+        Waiting next = queue.messages.remove();
         long bytes = next.message.sizeBytes();
-        backlog.bytes -= bytes;
-        backlog.sentBytes += bytes;
+        queue.bytes -= bytes;
+        queue.sentBytes += bytes;
         spareBytes.spend(bytes);
         effects.send(next.peer, next.message);
     }
 
-    private Backlog backlog(Lane lane) {
-        return backlogs.get(lane.ordinal());
+    private LaneQueue queueOf(Lane lane) {
+        return queues.get(lane.ordinal());
     }
 }

@@ -18,7 +18,6 @@ import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
 import java.util.EnumMap;
@@ -36,7 +35,7 @@ public final class Downloader {
         final Fetcher<Message.Request> fetcher = new Fetcher<>(
                 new Fetcher.Policy(SLOW_MILLIS, 1, DOWNLOADS_PER_PEER),
                 Downloader::holdersOf,
-                (peer, request) -> sendQueue.send(peer.id, request),
+                (peer, request) -> peers.send(peer.id, request),
                 peers,
                 clock);
 
@@ -60,7 +59,6 @@ public final class Downloader {
     }
 
     private final Peers peers;
-    private final SendQueue sendQueue;
     private final Clock clock;
     private final long blockRoomBytes;
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
@@ -68,9 +66,8 @@ public final class Downloader {
     private boolean isHeldBack;
 
     /** @param blockRoomBytes for the blocks that are on their way. A longer one cannot be fetched, and is skipped by a snapshot */
-    public Downloader(Peers peers, SendQueue sendQueue, Clock clock, long blockRoomBytes) {
+    public Downloader(Peers peers, Clock clock, long blockRoomBytes) {
         this.peers = peers;
-        this.sendQueue = sendQueue;
         this.clock = clock;
         this.blockRoomBytes = blockRoomBytes;
     }
@@ -123,14 +120,13 @@ public final class Downloader {
 
     /** These bytes take their part of the link. The debt is a second's worth at most. */
     public void yieldTo(long bytes) {
-        if (balance() > -sendQueue.link().configuredBytesPerSecond()) {
+        if (balance() > -peers.link().configuredBytesPerSecond()) {
             downlink.spend(bytes);
         }
     }
 
     private double balance() {
-        double perSecond =
-                (BUSY_LINK_SHARE + MIN_SPARE_SHARE) * sendQueue.link().configuredBytesPerSecond();
+        double perSecond = (BUSY_LINK_SHARE + MIN_SPARE_SHARE) * peers.link().configuredBytesPerSecond();
         return downlink.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000);
     }
 

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 
 /** The rosters after this node's own, each certified by the one before. They are what makes a far block checkable. */
 final class EpochChain {
-
     private final SignatureChecks signatures;
     private final Downloader downloader;
     private final Certifier certifier;

@@ -16,7 +16,6 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Peers;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.util.Comparator;
 import java.util.List;
@@ -34,13 +33,11 @@ import org.jspecify.annotations.Nullable;
  * nobody serves.
  */
 public final class SnapshotSync {
-
     private final ReplicaSettings settings;
     private final Peers peers;
     private final Effects effects;
     private final Counters counters;
     private final Certifier certifier;
-    private final SendQueue sendQueue;
     private final ChunkFetcher chunks;
     private final EpochChain epochChain;
 
@@ -64,7 +61,6 @@ public final class SnapshotSync {
             Counters counters,
             Certifier certifier,
             SignatureChecks signatures,
-            SendQueue sendQueue,
             Downloader downloader,
             ChunkFetcher chunks) {
         this.settings = settings;
@@ -72,7 +68,6 @@ public final class SnapshotSync {
         this.effects = effects;
         this.counters = counters;
         this.certifier = certifier;
-        this.sendQueue = sendQueue;
         this.chunks = chunks;
         this.epochChain = new EpochChain(signatures, downloader, certifier);
     }
@@ -95,7 +90,7 @@ public final class SnapshotSync {
         offers.keySet().removeIf(peer -> !isSeeking || !peers.seated().contains(peers.get(peer)));
         seekingMillis = isSeeking ? seekingMillis + SWEEP_MILLIS : 0;
         if (seekingMillis % SLOW_MILLIS == SWEEP_MILLIS) {
-            sendQueue.broadcast(peers.seatedIds(), new Message.AskOffer());
+            peers.sendToSeated(new Message.AskOffer());
         }
         newestShared()
                 .filter(words -> isWorthIt(words.getFirst().header())

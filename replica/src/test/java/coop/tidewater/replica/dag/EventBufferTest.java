@@ -45,7 +45,6 @@ class EventBufferTest implements EventBuffer.Listener {
             tips,
             new Slowdown(SEATS, node.roster.tolerated(), 0, PACE.eventMillis(), graph::decidedRound),
             node.peers,
-            node.sendQueue,
             TestNode.ALL_SIGNATURES_HOLD,
             node,
             node.counters,

@@ -37,8 +37,7 @@ class ForwarderTest {
         tempo.keep(Pace.standard(SEATS), SEATS);
         var uplink = new Uplink(node.sendQueue, tempo, node);
         uplink.pushesTo(SEATS - 1, SEATS);
-        forwarder = new Forwarder(
-                node.peers, node.sendQueue, node, node.counters, uplink, seen, delivered::add, givenBack::add);
+        forwarder = new Forwarder(node.peers, node, node.counters, uplink, seen, delivered::add, givenBack::add);
     }
 
     @Test

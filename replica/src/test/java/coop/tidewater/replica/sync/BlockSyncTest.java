@@ -32,10 +32,10 @@ class BlockSyncTest {
 
     private final TestNode node = new TestNode(4);
     private final Certifier certifier = certifierOf(node);
-    private final Downloader downloader = new Downloader(node.peers, node.sendQueue, node, 1 << 30);
+    private final Downloader downloader = new Downloader(node.peers, node, 1 << 30);
     private final BlockSync sync = new BlockSync(
             certifier,
-            ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD),
+            ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD, 1 << 20),
             node.peers,
             downloader,
             node,
@@ -46,7 +46,6 @@ class BlockSyncTest {
                 TestNode.ALL_SIGNATURES_HOLD,
                 new Durability(node.effects),
                 node.peers,
-                node.sendQueue,
                 node.effects,
                 node,
                 node.counters,

@@ -1,4 +1,4 @@
-package coop.tidewater.replica.host;
+package coop.tidewater.node.api;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Event;

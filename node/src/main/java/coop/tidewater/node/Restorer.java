@@ -1,4 +1,4 @@
-package coop.tidewater.replica;
+package coop.tidewater.node;
 
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -9,6 +9,7 @@ import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
