@@ -31,6 +31,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [380](380-one-mechanism-for-each-concern.md) One mechanism for each concern
 - [381](381-a-beat-without-a-clock.md) A beat without a clock
 - [402](402-near-peers-repair-a-lost-packet.md) Near peers repair a lost packet
+- [490](490-the-replica-is-not-shorter.md) The replica is not shorter than it was
 
 ## Liars
 
