@@ -26,7 +26,7 @@ class AbusersTest {
                 .report();
 
         assertThat(report.at("/promises/P7").asBoolean()).isTrue();
-        assertThat(report.get("promises").has("P8")).as("nothing checks it").isFalse();
+        assertThat(report.at("/promises/P8").asBoolean()).isTrue();
         assertThat(report.get("given_up").asLong()).isZero();
         assertThat(report.get("refused_for_quota").asLong()).isZero();
         assertThat(report.at("/node_mbit_out_to_clients/max").asDouble()).isPositive();
