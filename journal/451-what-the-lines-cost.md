@@ -27,8 +27,8 @@ I first read paying 2 million as 45% dearer. But the runs before had been held b
 | RocksDB's compaction | none | 0.07, 0.07, 0.05 |
 | p99, ms | 971, 963, 995 | 1,049, 1,024, 987 |
 
-**That is 11.9% by the medians, and misses the aim.** The rows above explain 0.19 cores, or 7%; the rest is in threads that the change does not touch. The compaction is presumably of the accounts, which are
-longer and now reach their first within the 36 s of this peak; a longer run would have some before the change too. That was not checked.
+**That is 11.9% by the medians, and misses the aim.** The rows above explain 0.19 cores, or 7%; the rest is in threads that the change does not touch. By RocksDB's log of the ledger alone, the lines' files are only moved, and one compaction of
+the accounts takes 2.2 core-seconds: just that row. So the longer accounts reach their first within the 36 s of this peak. A longer run would have some before the change too, but none was made.
 
 **Getting some back.** The open block's records were in a `HashMap<Long, …>`. With open addressing (`d2365533`), the ledger alone took 0.60, 0.50 and 0.52 cores, against 0.60, 0.57 and 0.53 without,
 and 0.50, 0.46 and 0.47 before the lines. The machine was overloaded then. The node of 300 has not been measured again.
