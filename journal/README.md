@@ -136,6 +136,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [430](430-a-hedge-must-not-be-carried-twice.md) A hedge must not be carried twice
 - [431](431-a-device-begins-in-its-own-zone.md) A device begins in its own zone
 - [432](432-a-first-visit-after-many-rosters.md) A first visit after many rosters
+- [433](433-hedges-that-keep-up-a-queue.md) Hedges that keep up a queue
 
 ## A node's processor and memory
 
