@@ -34,7 +34,8 @@ Capacity is 86,000 a second ([413](413-twice-the-peak.md)). `--nodes 300 --rate-
 | first copies have waited 2 s | 21.2 / 19.7 | 2.6 / 2.2 |
 | they have waited 1 s, or events are full | 16.6 / 18.1 | 1.3 / 1.1 |
 
-Repeats come to nodes that have no queue yet. There they looked like demand, and widened the windows of the small nodes. [BENCHMARKS.md](../docs/BENCHMARKS.md#overload) has the runs at full length.
+Repeats come to nodes that have no queue yet. There they looked like demand, and widened the windows of the small nodes. Two runs at full length (`13053f70`, `--rate-factor 1.43`) were ended 17 and 25 s into their backlog. After its first seconds they receipted about 87,000 a second; their longest waits are not known.
+**On four real nodes it does not hold** ([412](412-the-door-and-the-generator.md)).
 
 ## Wrong guesses, and what is left
 

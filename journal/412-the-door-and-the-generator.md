@@ -24,4 +24,13 @@ actions took a slot as one of 64 did. Slots are now counted in requests, and a h
 
 **Demand hid at the door.** A node whose actions wait unchecked seemed to have little demand, got a small window, and so kept them waiting. An action now says how long it stood there.
 
+## It is still missed, and by more
+
+At `4b1dc088` the same command had a longest wait of 76.5 s once, and gave actions up twice ([BENCHMARKS.md](../docs/BENCHMARKS.md#overload)). The old generator's limit had also held the storm back, and blocks now write
+statements' lines, so how much is due to the changes above is not known. The longest waits are the busiest node's. Three causes are suspected, and none is proved:
+
+- That node has most to do at its door, applies late, and so turns its window slowly. The others do not give way enough.
+- A node drops an action that has waited 30 s (`Request.MAX_WAIT`; 658,512 answers of "outcome unknown" in one run). It comes back as a repeat, and repeats are refused until the backlog is gone. It should keep its place.
+- One share's thread still falls a minute behind with its timers.
+
 Not built: letting unchecked actions into the fair queue, and checking them as they leave. It needs sampling at the door to keep forgeries out of a victim's share, and a second way back to the client.

@@ -29,4 +29,8 @@ On 100 real nodes other members had a p99 of 2.1 s. The simulator shows the same
 A fixed fifteenth took 9.4 s in `scenarios/bulk-payroll.txt`, whose limit is 7.9. So **the window follows the last receipt's wait, between a tenth and a fifteenth.** With `--apply-micros 11` that gives 16.4 s and 1,769 ms:
 the slowest nodes cannot apply 120,000 rows a second, and their own members wait. No window helps with that within 20 s.
 
-A profile of four real nodes showed the applier decoding payees one by one, for a seventh of its time. They are now decoded side by side, as signers are. That was not measured again.
+A profile of four real nodes showed the applier decoding payees one by one, for a seventh of its time. They are now decoded side by side, as signers are. That was not measured by itself.
+
+**On 100 real nodes** (`29ceb72b`) all were paid in 14.8 s, and others had a p99 of 1,819: **still a miss.** For nine seconds it stood at the clients' retry of 2 s, as it does in the simulator when the slowest nodes lag.
+Pausing small runs, so that they do not all end in the first half, changed nothing there (1,737 against 1,712), and was not committed.
+At twice the peak those machines receipted only about 54,000 a second. Their applier was starved, and the simulator charges neither for statements' lines nor for tunnels.
