@@ -144,7 +144,7 @@ class OperatorsTest {
         }
     }
 
-    private void changeKeyAndAddress() throws IOException {
+    private void changeKeyAndAddress() throws IOException, InterruptedException {
         Files.delete(nodeOf(2).keyFile());
         assertThat(terminal.fails("coop2", "coop init --id 2 --address none")).contains("put that file back");
         describe(2, " --new-node-key");
@@ -159,6 +159,10 @@ class OperatorsTest {
                 "coop configure @coop3/founded --network " + network + " --api " + api(3) + " --listen " + moved);
         start(3);
         succeeds("coop3", "roster move " + moved + " --as operator --timeout 120");
+        // The peers whose turn it is to call have only just learnt where.
+        while (running.get(3).status().peers() < 5) {
+            Thread.sleep(100);
+        }
         assertThat(succeeds("coop3", "doctor " + nodeOf(3).configFile())).contains(moved + " answers");
     }
 
