@@ -111,4 +111,9 @@ class FailedSeedsTest {
     void seed6037590InAStallTheOnlyKnownHolderHasDroppedTheEvents() {
         passes(6_037_590, "24.546 s to 24.565 s");
     }
+
+    @Test
+    void seed11078872TheOthersDecideRoundsWithAHoarderThatSignsNoBlock() {
+        passes(RandomPlan.of(11_078_872, Edition.NEWEST).with(ClientKind.LIBRARY), "5.976 s to 9.850 s");
+    }
 }

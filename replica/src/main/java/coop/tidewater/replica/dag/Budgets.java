@@ -49,10 +49,10 @@ final class Budgets {
     }
 
     /** It has enough for an honest creator that built on a few events of every liar's before it saw that they fork. */
-    boolean canSponsor(int creator) {
+    boolean canSponsor(int creator, boolean atFullPace) {
         double most = Math.max(SAVED_SECONDS * eventsPerSecond, own.size());
-        return sponsored.get(creator).refill(clock.nowMillis(), eventsPerSecond / slowdown.ofSponsor(creator), most)
-                > 0;
+        double perSecond = atFullPace ? eventsPerSecond : eventsPerSecond / slowdown.ofSponsor(creator);
+        return sponsored.get(creator).refill(clock.nowMillis(), perSecond, most) > 0;
     }
 
     /** Returns how many events it counted for. */

@@ -28,6 +28,7 @@ import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -169,12 +170,7 @@ public final class EventBuffer {
         }
         boolean isPushed = isPushed(sender, ref);
         boolean paysItself = (rival == null || isPushed) && budgets.canPayOwn(creator);
-        int sponsor = paysItself && isPushed
-                ? -1
-                : missing.sponsorsOf(ref)
-                        .filter(budgets::canSponsor)
-                        .findFirst()
-                        .orElse(-1);
+        int sponsor = paysItself && isPushed ? -1 : sponsorOf(ref);
         if (!paysItself && sponsor < 0) {
             counters.add(Mark.EVENTS_OVER_LIMIT);
         } else if (isSigned(sender, event)) {
@@ -187,6 +183,19 @@ public final class EventBuffer {
             boolean isInTurn = isPushed && pushes.add(event, clock.nowMillis());
             take(new BufferedEvent(event, sender, sponsor < 0 ? creator : sponsor, clock.nowMillis(), !isInTurn));
         }
+    }
+
+    /**
+     * A creator that needs the event and can pay for it, or -1. If more need it than can be lying, an honest node has paid for it
+     * already, perhaps in rounds that it has decided. This node must then take it at the full pace, or it could never follow.
+     */
+    private int sponsorOf(EventRef event) {
+        int[] sponsors = missing.sponsorsOf(event).distinct().toArray();
+        boolean isHeldByAnHonestNode = sponsors.length > roster.tolerated() && !tips.isForker(event.creator());
+        return Arrays.stream(sponsors)
+                .filter(sponsor -> budgets.canSponsor(sponsor, isHeldByAnHonestNode))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** What cannot pay for itself would be hard to get for all who are shown it by this node, so its sponsor loses standing. */

@@ -42,7 +42,7 @@ class BudgetsTest {
         int events = 0;
         for (int tenth = 0; tenth < 600; tenth++) {
             node.pass(100);
-            for (; budgets.canSponsor(SPONSOR); events++) {
+            for (; budgets.canSponsor(SPONSOR, false); events++) {
                 budgets.paySponsored(SPONSOR, FORK);
             }
         }
