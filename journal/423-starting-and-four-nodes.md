@@ -37,6 +37,8 @@ The aim is a p50 of 50 ms at 8,000 actions a second. On one machine nearly all o
 | 5 | 51 | 1.25 | 2 million, 100 s, and the pace slows to 25 ms on a busy machine |
 | 4 | 66 | 1.3 | the same |
 
+On a machine that other work kept full, 4 gave 107, since the pace then slows. It was never run on a roomy, quiet one.
+
 One run each, and the 8 cores were nearly full, so the order of the rows is noise. p99 was 1 to 6 s in all of them, from the first seconds, in which nothing is compiled yet.
 
 It is not the default. The graph's depth and a node's lag are counted in rounds, so at that pace a pause of a quarter of a second leaves a node behind; and across a wide area it would buy nothing.
