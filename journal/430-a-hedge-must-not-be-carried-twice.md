@@ -42,6 +42,7 @@ In `liars` the tail is the clients of nodes that acknowledge and do nothing: the
 
 The network's own tail differs by 400 ms from run to run, so read the gap between the two columns: 800 ms while a device may learn to wait 2 s, and about 300 when it may not.
 I had guessed that the first constant was the one that mattered. Nearly all refusals came from liars' nodes, so a refused hedge is now replaced at once.
+What that gains is not known: the runs with it (2,933 for the chosen constants) were on a replica with a regression of its own, in which those sent to an honest node had 2,818.
 
 **The cost.** Among 300 healthy nodes the median wait is about 700 ms, so up to half of all actions are now hedged for nothing. With the last row's constants `phones.json` made 2.5 requests an action,
 and a node used 2.19 cores against 2.10, with no more copies and no longer waits. A phone pays for such a hedge with two handshakes.
