@@ -121,6 +121,7 @@ final class NodeMeter {
                 totals.plus(earlierLives),
                 restarts,
                 sum(metrics, "commons_halted") > 0,
+                sum(metrics, "commons_serving") > 0,
                 sum(metrics, "commons_replica_total{what=\"events_created\"}"),
                 sum(metrics, "process_resident_memory_bytes"),
                 sum(metrics, "commons_disk_used_bytes"),

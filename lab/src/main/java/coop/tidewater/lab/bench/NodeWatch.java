@@ -68,11 +68,11 @@ final class NodeWatch implements AutoCloseable {
 
     ShareRecord.Recovery recovery(Performance.Comeback comeback) {
         Fault fault = plan.workload().faults().get(comeback.fault());
-        double served = comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY);
+        NodeUsage usage = usageOf(comeback.node());
+        double served = usage.servingFrom(comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY));
         if (comeback.servedSeconds().isEmpty()) {
             check.neverServedAgain(comeback.node(), fault.name());
         }
-        NodeUsage usage = usageOf(comeback.node());
         return new ShareRecord.Recovery(
                 comeback.fault(),
                 served - fault.endSeconds(),

@@ -33,6 +33,7 @@ public record NodeUsage(List<Sample> samples) {
             Totals totals,
             int restarts,
             boolean isHalted,
+            boolean isServing,
             double eventsCreated,
             double residentBytes,
             double diskBytes,
@@ -85,6 +86,15 @@ public record NodeUsage(List<Sample> samples) {
                 .filter(sample -> sample.seconds() >= endSeconds)
                 .filter(sample -> sample.eventsCreated() > (sample.restarts() > restartsBefore ? 0 : eventsBefore))
                 .mapToDouble(sample -> sample.seconds() - endSeconds)
+                .findFirst()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** A node that answered at that time may only have relayed. This is when it first said, from then on, that it serves by itself. */
+    public double servingFrom(double seconds) {
+        return samples.stream()
+                .filter(sample -> sample.seconds() >= seconds && sample.isServing())
+                .mapToDouble(Sample::seconds)
                 .findFirst()
                 .orElse(Double.POSITIVE_INFINITY);
     }

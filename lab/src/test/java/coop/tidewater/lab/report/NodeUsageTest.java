@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class NodeUsageTest {
     private static NodeUsage.Sample sample(double seconds, int restarts, double events, boolean isHalted) {
-        return new NodeUsage.Sample(seconds, NodeUsage.Totals.NONE, restarts, isHalted, events, 0, 0, Map.of(), 0);
+        return new NodeUsage.Sample(
+                seconds, NodeUsage.Totals.NONE, restarts, isHalted, seconds >= 10, events, 0, 0, Map.of(), 0);
     }
 
     @Test
@@ -32,5 +33,13 @@ class NodeUsageTest {
         var usage = new NodeUsage(List.of(sample(1, 0, 1, false), sample(2, 0, 1, true), sample(3, 0, 2, false)));
         assertThat(usage.wasHaltedAfter(1)).isTrue();
         assertThat(usage.wasHaltedAfter(2.5)).isFalse();
+    }
+
+    @Test
+    void aNodeThatOnlyRelaysHasNotServedYet() {
+        var usage = new NodeUsage(List.of(sample(5, 0, 0, false), sample(10, 0, 0, false), sample(12, 0, 0, false)));
+
+        assertThat(usage.servingFrom(4)).isEqualTo(10);
+        assertThat(usage.servingFrom(11)).isEqualTo(12);
     }
 }
