@@ -41,5 +41,5 @@ The answers queue, and are asked for again: one node asked 13,000 times while it
 | A first guess, the processor: vouch again for events whose vouch a fork had voided (`104fba4`) | the same stall; `fork-bomb` p99 3,883 against 3,768 |
 | Do not ask again while the node's own link is congested (`497f0a5`) | the same stall, p99 14,811; `fork-bomb` 3,965 |
 
-Both are removed. [403](403-hashes-alone-and-four-heuristics-less.md) mended it later. **What to try next:** a node that holds the compact event lacks only its parents' hashes, and of those only the forkers'. An answer with just these would be
+Both are removed. [403](403-hashes-alone-and-three-heuristics-less.md) mended it later. **What to try next:** a node that holds the compact event lacks only its parents' hashes, and of those only the forkers'. An answer with just these would be
 under a kilobyte instead of tens. The burst of re-sent actions could also pass through the mempool's window.

@@ -30,6 +30,8 @@ Nothing shows that until the next step's events name it, and then all of those w
 Pulling sends no copy in vain, but passes through four queues, and the queues are longest just when a step's events come. Pushing passes through two. Nearly all that is pushed is a copy
 of an event that was only queueing, which costs a tenth more bytes. A peer that lacks many is queueing for sure, so it is sent none. Parity was not built.
 
+A node sends none in a millisecond in which an event has come, which saves some of those copies. **Real machines are rougher than all this:** see [404](404-three-hundred-real-nodes-again.md).
+
 ## Late elections
 
 The p99 is decided by whether one round in a hundred has a late election. The trace showed who split the votes: nodes that made their witness 100 to 130 ms late, just before half of the others' had come to tell them so.

@@ -31,6 +31,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [380](380-one-mechanism-for-each-concern.md) One mechanism for each concern
 - [381](381-a-beat-without-a-clock.md) A beat without a clock
 - [402](402-near-peers-repair-a-lost-packet.md) Near peers repair a lost packet
+- [404](404-three-hundred-real-nodes-again.md) Three hundred real nodes again
 - [490](490-the-replica-is-not-shorter.md) The replica is not shorter than it was
 
 ## Liars
@@ -48,7 +49,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [232](232-a-share-that-is-owed.md) A share that is owed
 - [382](382-hoarded-chains-and-what-a-heuristic-is-worth.md) Hoarded chains, and what each heuristic is worth
 - [383](383-what-twenty-thousand-seeds-found.md) What 20,000 seeds found, and a stall that is not mended
-- [403](403-hashes-alone-and-four-heuristics-less.md) The hashes alone, and four heuristics less
+- [403](403-hashes-alone-and-three-heuristics-less.md) The hashes alone, and three heuristics less
 
 ## Signatures
 
