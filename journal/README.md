@@ -194,3 +194,4 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [390](390-an-hour-of-attacks.md) An hour of attacks as a client, a member, a steward and an operator
 - [391](391-an-attack-on-the-changes.md) An attack on the changes since `b8db2d5`
 - [394](394-the-check-from-outside-after-the-rewrite.md) The check from outside, after the rewrite
+- [480](480-seeds-that-aim-at-the-pacing.md) Seeds that aim at the pacing, and P8 from outside
