@@ -71,7 +71,8 @@ final class ActionValidator {
                 // A node that lags passes actions on, but says nothing that rests on its old state.
                 answer.map(said -> status.isServing() ? said : Reads.notReady(status))
                         .ifPresentOrElse(
-                                ticket::answer, () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
+                                said -> reads.answerOrPassOn(ticket, said),
+                                () -> passed.add(new PendingActions.Arrival(action, incoming, ticket)));
                 forgeries += answer.filter(FORGED::equals).isPresent() ? 1 : 0;
             } catch (MalformedException e) {
                 ticket.answer(Code.MALFORMED, String.valueOf(e.getMessage()));

@@ -292,7 +292,7 @@ final class Caller extends ChannelInboundHandlerAdapter implements Asker {
             if (archived.size() < MAX_WAITING_FOR_ARCHIVES) {
                 archived.add(ticket);
             } else {
-                ticket.answer(SHED);
+                ticket.answer(ticket.request() instanceof Request.Submit ? Reads.SKIPPED : SHED);
             }
             update();
         });

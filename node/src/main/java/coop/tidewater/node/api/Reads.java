@@ -61,7 +61,7 @@ final class Reads {
         long position = ledger.certified().header().position();
         for (Ticket ticket : turn) {
             if (ticket.request() instanceof Request.Submit taken) {
-                ticket.answer(conclude(Action.of(taken.action().bytes())));
+                answerOrPassOn(ticket, conclude(Action.of(taken.action().bytes())));
             } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {
@@ -72,14 +72,20 @@ final class Reads {
         }
     }
 
-    private void answerOrPassOn(Ticket ticket, Response response) {
-        if (response instanceof Problem problem
-                && problem.code() == Code.ARCHIVED
-                && archives.equals(ArchiveSource.NONE)) {
+    void answerOrPassOn(Ticket ticket, Response response) {
+        if (archives.equals(ArchiveSource.NONE) && archivesMayKnowBetter(ticket, response)) {
             ticket.readFromArchives();
         } else {
             ticket.answer(response);
         }
+    }
+
+    private boolean archivesMayKnowBetter(Ticket ticket, Response response) {
+        if (SKIPPED.equals(response)) {
+            return !ticket.caller().isPeer()
+                    && !ledger.governance().archives().listed().isEmpty();
+        }
+        return response instanceof Problem problem && problem.code() == Code.ARCHIVED;
     }
 
     Response answer(Request request) {
@@ -123,10 +129,23 @@ final class Reads {
         var closed = new Response.Closed(ledger.read(new Query.OfNumber(action.signer(), action.number())));
         return switch (closed.standingOf(action)) {
             case NUMBER_USED, NUMBER_RETIRED ->
-                receipt(action.id()).or(() -> Optional.of(ledger.mayHaveSkipped(action, oldBlocks) ? SKIPPED : closed));
+                receipt(action.id())
+                        .or(() -> Optional.of(
+                                ledger.mayHaveSkipped(action, oldBlocks) ? byNumber(action, closed) : closed));
             case EXPIRED -> Optional.of(closed);
             case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
         };
+    }
+
+    /** Every node may have skipped or pruned the block, so "ask another" is said only if no archive tells who used the number. */
+    private Response byNumber(Action action, Response.Closed closed) {
+        if (archives.equals(ArchiveSource.NONE)) {
+            return SKIPPED;
+        }
+        if (answer(new Request.EntryOf(action.signer(), action.number())) instanceof Response.Entry entry) {
+            return entry.transaction().id().equals(action.id()) ? new Response.Receipted(entry.receipt()) : closed;
+        }
+        return SKIPPED;
     }
 
     private Optional<Response> receipt(Hash actionId) {
