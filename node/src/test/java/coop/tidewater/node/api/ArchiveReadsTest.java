@@ -30,6 +30,7 @@ import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.archive.HttpArchive;
 import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
@@ -160,6 +161,34 @@ class ArchiveReadsTest {
             assertThatThrownBy(() -> Statement.of(impatient, 0, Statement.Period.ALL, present(0))
                             .read(_ -> {}))
                     .hasMessageContainingAll(servers.keySet().toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void aNodeThatSkippedAnActionsBlockFindsItsReceiptInAnArchive() throws IOException {
+        Action paid = Action.sign(node.network, 0, ScriptedNode.KEY, 1, new Operation.Transfer(1, 1));
+        Action rival = Action.sign(node.network, 0, ScriptedNode.KEY, 1, new Operation.Transfer(2, 1));
+        try (var restored = ScriptedNode.keepingLittle();
+                var ofRestored = new LedgerClient(node.network, List.of(restored.api.address()))) {
+            takeSnapshot(restored.ledger);
+            assertThat(restored.ledger.lacksRecentReceipts()).isTrue();
+            NodeClient asked = ofRestored.nodes().getFirst();
+
+            assertThat(asked.submit(paid).join()).isEqualTo(payments.receipt(1));
+            assertThat(failureOf(asked.submit(rival)).code()).isEqualTo(Problem.Code.ALREADY_USED);
+
+            Stream.of(honest, liar).forEach(archive -> archive.names().forEach(archive::delete));
+            Action other = Action.sign(node.network, 0, ScriptedNode.KEY, 2, new Operation.Transfer(1, 1));
+            assertThat(failureOf(asked.submit(other)).code()).isEqualTo(Problem.Code.OUTCOME_UNKNOWN);
+        }
+    }
+
+    private void takeSnapshot(Ledger ledger) {
+        ledger.restore(node.ledger.snapshots().getFirst(), node.ledger.epochChanges(0, 1));
+        while (ledger.isRestoring()) {
+            ledger.takeShortfall()
+                    .pieces()
+                    .forEach(id -> ledger.take(id, node.ledger.piece(id).orElseThrow()));
         }
     }
 
