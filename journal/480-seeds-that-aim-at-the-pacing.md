@@ -35,7 +35,7 @@ All 21 failures were of P6, and none was a wrong answer.
 | 11078872 | A hoarder decided rounds with two nodes and signed no block. The third, which was needed, could take its chain only ever more slowly | mended in 7d19a32 |
 | 11010322 | A node never got its older posts, probably since a page was longer than its link's queue | passes since pages go in slices |
 | 11024508 | Three of eleven flooded orphans for ever, at a depth of 2, and a new epoch stuck in its sixth round | **not explained.** It passes on later code, but a seed's run shifts with the code |
-| 11082884 | A liar gave one node forks with parents that do not exist. That node fetched every block, and never made an event again | **not mended.** It passes at 29ceb72 |
+| 11082884 | A liar gave one node forks with parents that do not exist. That node fetched every block, and never made an event again | mended: it alone knew of the fork, and showed the proof only for events of uncertified rounds, of which it admitted none |
 
 A wrong guess: that witnesses sent ahead of their rounds would pull the beat. At 31 nodes they gain no more than silence does. Two liars that merely hold their messages for 120 ms
 did better: two rounds in three were decided late, and the median wait rose from 524 to 680 ms (one run at a light load, at 9e19844).

@@ -202,8 +202,8 @@ final class Epoch implements EventBuffer.Listener, EventCreator.Host {
         if (!isLogged) {
             effects.log(event);
         }
+        forks.admitted(event, certifiedRound);
         if (event.round() > certifiedRound) {
-            forks.admitted(event);
             gossip.admitted(event);
         }
         if (!event.payload().isEmpty()) {

@@ -116,4 +116,9 @@ class FailedSeedsTest {
     void seed11078872TheOthersDecideRoundsWithAHoarderThatSignsNoBlock() {
         passes(RandomPlan.of(11_078_872, Edition.NEWEST).with(ClientKind.LIBRARY), "5.976 s to 9.850 s");
     }
+
+    @Test
+    void seed11082884TheOnlyNodeThatKnowsOfAForkIsHeldBehindTheBlocks() {
+        passes(RandomPlan.of(11_082_884, Edition.NEWEST), "6.299 s to 6.958 s");
+    }
 }

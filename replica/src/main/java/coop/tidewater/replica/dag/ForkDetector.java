@@ -81,8 +81,11 @@ public final class ForkDetector {
     /**
      * Nearly everyone finds a fork unaided in a moment. An event that builds on a forker after that is answered with one proof
      * at most, so that it cannot cost more than it took to send. If it builds on one rounds later, its creator loses standing.
+     *
+     * <p>An event of a certified round costs no standing, but is answered too: a forker can hold this node's graph behind the
+     * blocks for as long as the others build on it. This node then makes no event that could carry the proof.
      */
-    public void admitted(Event event) {
+    public void admitted(Event event, long certifiedRound) {
         int seat = roster.seat(event.creator()).id();
         if (forkers.isEmpty() || tips.isForker(event.creator()) || seat == peers.self()) {
             return;
@@ -96,7 +99,7 @@ public final class ForkDetector {
                 isRoundsLater |= parent.round() >= forker.round + FRESH_ROUNDS;
             }
         }
-        if (isRoundsLater) {
+        if (isRoundsLater && event.round() > certifiedRound) {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }
