@@ -61,7 +61,11 @@ final class Reads {
         long position = ledger.certified().header().position();
         for (Ticket ticket : turn) {
             if (ticket.request() instanceof Request.Submit taken) {
-                answerOrPassOn(ticket, conclude(Action.of(taken.action().bytes())));
+                answerOrPassOn(
+                        ticket,
+                        isTooLateForArchives(ticket)
+                                ? SKIPPED
+                                : conclude(Action.of(taken.action().bytes())));
             } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {
@@ -70,6 +74,12 @@ final class Reads {
                 answerOrPassOn(ticket, answer(ticket.request()));
             }
         }
+    }
+
+    /** An archive that hangs must not keep a line of actions from hearing that another node may know. */
+    private boolean isTooLateForArchives(Ticket ticket) {
+        return !archives.equals(ArchiveSource.NONE)
+                && System.nanoTime() - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
     }
 
     void answerOrPassOn(Ticket ticket, Response response) {
