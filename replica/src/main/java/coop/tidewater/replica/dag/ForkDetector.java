@@ -40,6 +40,9 @@ public final class ForkDetector {
     private final Counters counters;
     private final Map<Integer, Caught> forkers = new HashMap<>();
 
+    /** By seat, the certified round at which an event of a certified round was last answered. */
+    private final Map<Integer, Long> lateAlertRounds = new HashMap<>();
+
     /** By creator, of this epoch's forks and of earlier ones. */
     private final Map<Integer, ForkProof> proofs = new HashMap<>();
 
@@ -103,9 +106,14 @@ public final class ForkDetector {
             peers.reputation().report(seat, Offence.FORKER_AS_PARENT);
             counters.add(Mark.ACCOMPLICES_SHUNNED);
         }
-        if (!unheeded.isEmpty()) {
+        if (!unheeded.isEmpty() && (event.round() > certifiedRound || isFirstLateAlert(seat, certifiedRound))) {
             peers.send(seat, new Message.ForkAlert(unheeded.get(peers.random().nextInt(unheeded.size()))));
         }
+    }
+
+    /** A fork bomb's accomplices bring old events by the thousand, so these earn a seat one proof for each certified round. */
+    private boolean isFirstLateAlert(int seat, long certifiedRound) {
+        return !Long.valueOf(certifiedRound).equals(lateAlertRounds.put(seat, certifiedRound));
     }
 
     /** Gives the proofs whose turn has come, to be ordered. */
