@@ -37,6 +37,8 @@ All 21 failures were of P6, and none was a wrong answer.
 | 11024508 | Three of eleven flooded orphans for ever, at a depth of 2, and a new epoch stuck in its sixth round | **not explained.** It passes on later code, but a seed's run shifts with the code |
 | 11082884 | A liar gave one node forks with parents that do not exist. That node fetched every block, and never made an event again | mended: it alone knew of the fork, and showed the proof only for events of uncertified rounds, of which it admitted none |
 
+The first mend of 11082884 answered every old event with a proof, and `fork-bomb` without suspension then sent 45.7 Mbit/s, over its limit of 45. With one proof to a seat for each certified round it sends 35.9, against 36.8 before either.
+
 A wrong guess: that witnesses sent ahead of their rounds would pull the beat. At 31 nodes they gain no more than silence does. Two liars that merely hold their messages for 120 ms
 did better: two rounds in three were decided late, and the median wait rose from 524 to 680 ms (one run at a light load, at 9e19844).
 
