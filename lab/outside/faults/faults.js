@@ -103,7 +103,7 @@ export const ofOne = {
   },
 
   async 'wrong clock'(machine, { random }) {
-    await machine.restartWith([`clock-offset-millis = ${random.pick([-HOUR_MILLIS, HOUR_MILLIS])}`]);
+    await machine.restartWith([`clock-offset-millis = ${machine.usualClockOffset + random.pick([-HOUR_MILLIS, HOUR_MILLIS])}`]);
     return () => machine.restartWith([]);
   },
 
