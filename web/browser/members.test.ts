@@ -301,6 +301,39 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   await expect(treasury.balance).toHaveText("850 credits");
 });
 
+test("an officer with a new phone helps to name the officers anew", async ({ browser, network }) => {
+  const treasury = await withPhone(browser, network, "alice");
+  const asked = new Promise<string>((resolve) =>
+    treasury.page.on("dialog", (dialog) => dialog.accept().then(() => resolve(dialog.message()))),
+  );
+  await nameTrustees(treasury, `${BOB}, ${CAROL}`, "Officers, who alone decide what it pays");
+  expect(await asked).toContain("Every officer is needed");
+  const [old, bob] = [await withPhone(browser, network, "bob"), await newPhoneFor(browser, network, BOB)];
+  await old.scan(bob);
+  await old.press("Add this device");
+  await old.saved();
+  const lost = network.member("bob");
+  await lost.act({ kind: "vote", account: lost.account, motion: { kind: "revoke", key: lost.key.publicKey } });
+  await expect(bob.balance).toHaveText("1,000 credits");
+
+  bob.page.on("dialog", (dialog) => dialog.accept());
+  await bob.open("Keys");
+  await bob.submit({ "Of which account": ALICE }, "Show it");
+  const card = bob.card(/Treasury/);
+  await expect(card).toContainText("you can help to name them anew");
+  await bob.unfold("Its officers");
+  await bob.unfold("Name others instead");
+  await card.getByLabel("Their accounts").fill(`${BOB}, ${CAROL}, ${STEWARD}`);
+  await card.getByRole("button", { name: "Name them" }).click();
+  await bob.saved();
+  const carol = await withPhone(browser, network, "carol");
+  await carol.open("Keys");
+  await carol.submit({ "Of which account": ALICE }, "Show it");
+  await carol.press("Agree");
+  await carol.saved();
+  await expect(card).toContainText("Approve a pay run");
+});
+
 test("the rent is paid in two successive months, and not after cancelling", async ({ browser, network }) => {
   const [alice, landlord] = [await withPhone(browser, network, "alice"), await withPhone(browser, network, "bob")];
   await alice.unfold("Set up a monthly payment");

@@ -109,7 +109,7 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
         quorum: 2n,
         delaySeconds: 60n,
       },
-      votes: [{ voter: 0n, motion: { kind: "revoke", key: labelledHash("another device") } }],
+      votes: [{ voter: 0n, motion: { kind: "revoke", key: labelledHash("another device") }, laterKey: undefined }],
       pending: { vote: 0n, due: TIME + 60_000n },
       mandates: [{ kind: "monthly", key: KEY.publicKey, name: "Rent", recipient: 2n, amount: 450n, nextMonth: 684n }],
     },

@@ -157,7 +157,7 @@ function role(r) {
 }
 
 const access = (r) => ({
-  otherKeys: r.list(hash), board: board(r), votes: r.list(() => ({ voter: r.varint(), motion: motion(r) })),
+  otherKeys: r.list(hash), board: board(r), votes: r.list(() => ({ voter: r.varint(), motion: motion(r), laterKey: r.optional(hash) })),
   pending: r.optional(() => ({ vote: r.varint(), due: r.varint() })), mandates: r.list(mandate),
 });
 

@@ -4,6 +4,7 @@ import {
   type Access,
   accessOf,
   accountName,
+  type Board,
   equal,
   formatKeyFile,
   isLocked,
@@ -40,6 +41,11 @@ const DELAYS: Record<string, bigint> = {
   "30 days": 30n * 86_400n,
 };
 const ROLES = ["Guardians, who can lock and recover it", "Officers, who alone decide what it pays"];
+
+const EVERY_OFFICER_IS_NEEDED =
+  "Every officer is needed: if one loses their account, the credits are lost for good. Name more officers than decide, and let each have guardians.";
+const needsEveryOfficer = ({ areOfficers, trustees, quorum }: Board) =>
+  areOfficers && quorum === BigInt(trustees.length);
 
 interface Props {
   readonly session: Session;
@@ -131,6 +137,7 @@ function Devices({ session, account, access }: Props) {
 function Trustees({ session, account, access }: Props) {
   const { board } = access;
   const mayVote = session.voterIn(access, account) !== undefined;
+  const mayAppoint = mayVote || (board.areOfficers && session.isFormerTrusteeIn(access));
   const keysOf = async (accounts: bigint[]) =>
     (accounts.length > 0 ? await session.connection.readAll(accounts.map(queries.account)) : []).map(
       ({ value, time }) => (value ? accessOf(value, time).keys : []),
@@ -154,7 +161,8 @@ function Trustees({ session, account, access }: Props) {
       accounts.length === 0
         ? NO_BOARD
         : { areOfficers, trustees, quorum, delaySeconds: areOfficers ? 0n : (DELAYS[field("delay")] as bigint) };
-    if (!areOfficers || confirm(`Hand this account to ${boardWords(appointed)}? Only they can undo it.`))
+    const warning = needsEveryOfficer(appointed) ? ` ${EVERY_OFFICER_IS_NEEDED}` : "";
+    if (!areOfficers || confirm(`Hand this account to ${boardWords(appointed)}? Only they can undo it.${warning}`))
       await session.vote(account, { kind: "appoint", board: appointed });
   };
   return (
@@ -164,6 +172,7 @@ function Trustees({ session, account, access }: Props) {
           ? `It has ${boardWords(board)}.`
           : "You have none, so if you lose your devices nobody can give you your account back. Name two or three people whom you trust."}
       </p>
+      {needsEveryOfficer(board) && <p class="notice">{EVERY_OFFICER_IS_NEEDED}</p>}
       <ul class="lines">
         {board.trustees.map(({ account: trustee, key }, index) => (
           <li key={String(trustee)}>
@@ -178,7 +187,7 @@ function Trustees({ session, account, access }: Props) {
           </li>
         ))}
       </ul>
-      {mayVote && (
+      {mayAppoint && (
         <details>
           <summary>{board.trustees.length > 0 ? "Name others instead" : "Name guardians"}</summary>
           <Form button="Name them" onSubmit={appoint}>
@@ -202,13 +211,21 @@ function Trustees({ session, account, access }: Props) {
 
 function Votes({ session, account, access }: Props) {
   const { keys, board, votes, pending } = access;
-  const voter = session.voterIn(access, account);
-  const own = votes.filter((vote) => vote.voter === voter).map(({ motion }) => motion);
+  const isFormer = session.isFormerTrusteeIn(access);
+  const voter = isFormer
+    ? BigInt(keys.length + board.trustees.findIndex((trustee) => trustee.account === session.account))
+    : session.voterIn(access, account);
+  const own = votes
+    .filter(
+      (vote) => vote.voter === voter && (!isFormer || (vote.laterKey && equal(vote.laterKey, session.key.publicKey))),
+    )
+    .map(({ motion }) => motion);
   // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
   // And nobody should vote themselves out by a slip.
   const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
   const mayAgree = (motion: Motion) =>
     voter !== undefined &&
+    (!isFormer || motion.kind === "appoint") &&
     motion.kind !== "keepOnly" &&
     !isRun(motion) &&
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: session.key.publicKey } as const].some((each) =>
@@ -241,14 +258,14 @@ function Votes({ session, account, access }: Props) {
       )}
       {voter !== undefined && (
         <div class="row">
-          {!own.some(({ kind }) => kind === "halt") && (
+          {!isFormer && !own.some(({ kind }) => kind === "halt") && (
             <Form
               button={votes.length > own.length && !board.areOfficers ? "Object" : "Lock the account"}
               quiet
               onSubmit={() => session.vote(account, { kind: "halt" })}
             />
           )}
-          {own.length > 0 && (
+          {votes.some((vote) => vote.voter === voter) && (
             <Form button="Take my vote back" quiet onSubmit={() => session.vote(account, { kind: "withdraw" })} />
           )}
         </div>
@@ -296,9 +313,16 @@ function Ward({ session, account }: Omit<Props, "access">) {
   if (!access) return null;
   const props = { session, account, access };
   const isOfficer = access.board.areOfficers && session.voterIn(access) !== undefined;
+  const isFormer = session.isFormerTrusteeIn(access);
   return (
     <Card title={`${access.board.areOfficers ? "Treasury" : "In your care:"} ${accountName(account)}`}>
-      {session.voterIn(access) === undefined && <p class="notice">This device has no vote on it any more.</p>}
+      {session.voterIn(access) === undefined && (
+        <p class="notice">
+          {isFormer
+            ? "You were named with a device that you no longer have. If too few of the others have theirs, you can help to name them anew."
+            : "This device has no vote on it any more."}
+        </p>
+      )}
       {!access.board.areOfficers && access.votes.length > 0 && (
         <p>Any device may be a thief's. Speak to the owner before you agree to anything.</p>
       )}
@@ -308,11 +332,13 @@ function Ward({ session, account }: Omit<Props, "access">) {
           <MandateList {...props} />
           <ApproveRun {...props} />
           <SetUpMonthly session={session} account={account} sender={access.keys[0] as Uint8Array} />
-          <details>
-            <summary>Its officers</summary>
-            <Trustees {...props} />
-          </details>
         </>
+      )}
+      {(isOfficer || (isFormer && access.board.areOfficers)) && (
+        <details>
+          <summary>Its officers</summary>
+          <Trustees {...props} />
+        </details>
       )}
       <Form button="Hide it" quiet onSubmit={() => session.wards.remove(account)} />
     </Card>
@@ -323,7 +349,8 @@ function AddWard({ session }: { session: Session }) {
   const add = async (field: (name: string) => string) => {
     const account = parseAccountName(field("account"));
     const { value, time } = await session.connection.read(queries.account(account));
-    if (!value || session.voterIn(accessOf(value, time)) === undefined)
+    const access = value && accessOf(value, time);
+    if (!access || (session.voterIn(access) === undefined && !session.isFormerTrusteeIn(access)))
       throw new RangeError("This device is not a guardian or an officer of that account.");
     session.wards.add(account);
   };

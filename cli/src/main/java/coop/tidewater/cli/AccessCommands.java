@@ -39,7 +39,12 @@ final class AccessCommands {
                 trustees(voting, session, named), named.isEmpty() ? 0 : quorum, Duration.ofSeconds(delaySeconds))));
     }
 
-    @Command(name = "officers", description = "Make the account a treasury, which pays only what its officers approve.")
+    @Command(
+            name = "officers",
+            description = {
+                "Make the account a treasury, which pays only what its officers approve.",
+                "Name more officers than decide: once too few have their accounts, its credits are lost for good."
+            })
     void officers(
             @Mixin Voting voting,
             @Parameters(paramLabel = "ACCOUNT", arity = "2..*", description = TRUSTEES_HELP) List<String> accounts,

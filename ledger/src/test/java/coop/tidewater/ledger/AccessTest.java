@@ -200,6 +200,20 @@ class AccessTest {
         }
     }
 
+    @Test
+    void aMandateFromBeforeTheOfficersPaysNothing() {
+        var planted = new Mandate.Monthly(Town.keyOf(OWNER).publicKey(), "fee", LANDLORD, 300, 0);
+        trustee(OWNER, new Operation.Vote(OWNER, new Motion.Grant(planted)));
+        trustee(OWNER, new Operation.Vote(OWNER, new Motion.Appoint(Board.ofOfficers(trustees(5, 6, 7), 2))));
+        assertThat(trustee(OWNER, new Operation.Transfer(LANDLORD, 1))).contains(Verdict.NO_MANDATE);
+        // Now that the officers are in charge, the members pay in.
+        trustee(1, new Operation.Transfer(OWNER, 100));
+        trustee(2, new Operation.Transfer(OWNER, 100));
+
+        assertThat(trustee(LANDLORD, new Operation.Collect(OWNER, "fee", LANDLORD, 300)))
+                .contains(Verdict.NO_MANDATE);
+    }
+
     private void passUntil(String time) {
         town.pass(Instant.parse(time).toEpochMilli() - town.nowMillis());
     }
@@ -251,12 +265,8 @@ class AccessTest {
         return perform(account, Town.keyOf(account), operation);
     }
 
-    /** Empty if it took no position. */
     private Optional<Verdict> perform(long signer, SigningKey key, Operation operation) {
-        Receipts receipts = town.order(ledger, town.action(signer, key, operation));
-        return receipts.size() == 0
-                ? Optional.empty()
-                : Optional.of(receipts.outcome(0).verdict());
+        return town.attempt(ledger, signer, key, operation);
     }
 
     private Account account() {

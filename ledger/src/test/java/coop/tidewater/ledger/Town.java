@@ -236,6 +236,14 @@ final class Town {
                 .verdict();
     }
 
+    /** Empty if it took no position. */
+    Optional<Verdict> attempt(Ledger ledger, long signer, SigningKey key, Operation operation) {
+        Receipts receipts = order(ledger, action(signer, key, operation));
+        return receipts.size() == 0
+                ? Optional.empty()
+                : Optional.of(receipts.outcome(0).verdict());
+    }
+
     Outcome perform(Ledger ledger, long signer, Operation operation) {
         return order(ledger, action(signer, operation)).outcome(0);
     }

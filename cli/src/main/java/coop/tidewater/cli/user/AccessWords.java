@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Says in plain words who may act for an account, and what they have voted for. */
@@ -25,6 +26,7 @@ public final class AccessWords {
         access.keys().forEach(key -> lines.add("key " + key));
         if (!access.board().trustees().isEmpty()) {
             lines.add("has " + of(access.board()));
+            warningAbout(access.board()).ifPresent(lines::add);
         }
         access.mandates().forEach(mandate -> lines.add("may " + of(mandate)));
         access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion())));
@@ -35,6 +37,14 @@ public final class AccessWords {
             lines.add("locked: it can be paid, but its keys can only vote");
         }
         return lines;
+    }
+
+    private static Optional<String> warningAbout(Board board) {
+        return board.areOfficers() && board.quorum() == board.trustees().size()
+                ? Optional.of(
+                        "warning: every officer is needed. If one loses their account, the treasury's credits are lost for good."
+                                + " Name more officers than decide, and let each have guardians")
+                : Optional.empty();
     }
 
     public static String of(Motion motion) {
@@ -85,10 +95,7 @@ public final class AccessWords {
 
     private static String voter(Access access, int voter) {
         return access.isTrustee(voter)
-                ? AccountName.of(access.board()
-                        .trustees()
-                        .get(voter - access.keys().size())
-                        .account())
+                ? AccountName.of(access.trustee(voter).account())
                 : "the key " + access.keys().get(voter);
     }
 }
