@@ -100,7 +100,26 @@ public final class ReportText {
                 report.givenUp(),
                 report.waitMs().p50(),
                 report.waitMs().p99(),
-                broken.isEmpty() ? "every promise kept" : "BROKEN: " + String.join(", ", broken));
+                broken.isEmpty() ? verdictIfNoneIsBroken(report) : "BROKEN: " + String.join(", ", broken));
+    }
+
+    /** An outage may outlast a client's patience and break no promise, but that is not to be taken for a good run. */
+    private static String verdictIfNoneIsBroken(Report report) {
+        long unpaid = report.batches().stream()
+                .mapToLong(batch -> batch.payees() - batch.paid())
+                .sum();
+        if (report.givenUp() + report.readsGivenUp() + unpaid == 0) {
+            return "every promise kept";
+        }
+        String unserved = String.format(
+                Locale.ROOT,
+                "no wrong answer, but UNSERVED: %,d actions, %,d reads, %,d payees",
+                report.givenUp(),
+                report.readsGivenUp(),
+                unpaid);
+        return report.generatorLatenessMs().p99() > 1_000
+                ? unserved + "; the runner itself was over a second late"
+                : unserved;
     }
 
     private void row(String label, String format, Object... values) {
