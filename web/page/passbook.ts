@@ -86,7 +86,7 @@ export class Passbook {
   }
 
   async #rowsBefore(footing: Footing, known?: StatementRow): Promise<StatementRow[]> {
-    const wanted = { from: known ? known.line.time + 1n : 0n, count: BigInt(ROWS_AT_ONCE), ...this.connection.once };
+    const wanted = { from: known ? known.line.time : 0n, count: BigInt(ROWS_AT_ONCE), ...this.connection.once };
     const rows: StatementRow[] = [];
     for await (const page of rowsBefore(this.connection.client, this.account, footing, wanted)) {
       rows.push(...page.filter(({ line }) => line.position > (known?.line.position ?? 0n)));

@@ -48,6 +48,7 @@ export const Reply = union({
   value: [3, { proof: StateProof }],
   lines: [20, { page: LinePage }],
   entry: [21, { transaction: bytes, inclusion: Inclusion }],
+  earlier: [22, {}],
 });
 export type Reply = Decoded<typeof Reply>;
 

@@ -208,6 +208,20 @@ test("a statement takes no page in which a line is left out, changed or moved", 
   assert.deepEqual(new Set(reasons), new Set(["forged"]));
 });
 
+test("a statement ends without a line only at a certified block between that line and the period", async () => {
+  const { header } = paid.block;
+  const firstPage = async (position: bigint, from: bigint, anchor: Anchor = paid.block) => {
+    const { client, trying } = await clientOf(replying({ kind: "earlier" }, anchor));
+    const footing = { lines: { ...walkPage(pageOfLines(LINES)).end, position }, balance: 100n };
+    return rowsBefore(client, 0n, footing, { from, ...trying }).next();
+  };
+  assert.equal((await firstPage(header.position, header.time + 1n)).done, true);
+  await assert.rejects(firstPage(header.position, header.time), NoAnswer);
+  await assert.rejects(firstPage(header.position + 1n, header.time + 1n), NoAnswer);
+  const backdated = { ...paid.block, header: { ...header, time: header.time - 1n } };
+  await assert.rejects(firstPage(header.position, header.time, backdated), NoAnswer);
+});
+
 test("an entry must be the one that was asked for", async () => {
   const reply = { kind: "entry", transaction: Action.encode(open), inclusion: paid.inclusion } as const;
   const { client, trying } = await clientOf(replying(reply, paid.block));

@@ -5,6 +5,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.config.DataFolder;
@@ -75,7 +76,20 @@ final class AuditCommand implements Task {
         ArchiveAudit.Report report = founding == null ? audit.run(Optional.empty()) : replay(audit, founding);
         home.say("The archive holds " + report.pages() * Post.PER_PAGE + " posts, as certified, and no erased text.");
         home.say("Its statements' lines are those of the blocks up to " + report.linesHeight() + ".");
+        sayLeftOut("the blocks", report.leftOut().blocks());
+        sayLeftOut("the pages of posts", report.leftOut().pages());
+        sayLeftOut("the statements' lines of the blocks", report.leftOut().lines());
+        if (!report.leftOut().lines().isEmpty()) {
+            home.say(
+                    "Where each account's lines go on from after that is the archive's own word, until a member checks a statement.");
+        }
         report(report.blocks());
+    }
+
+    private void sayLeftOut(String what, Gaps gaps) {
+        if (!gaps.isEmpty()) {
+            home.say("It lacks " + what + " " + gaps + ", which a vote has let go.");
+        }
     }
 
     private ArchiveAudit.Report replay(ArchiveAudit audit, Path foundingState) throws IOException {

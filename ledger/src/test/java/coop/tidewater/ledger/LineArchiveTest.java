@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,7 @@ class LineArchiveTest {
 
     private final Ledger ledger = HISTORY.town.open();
     private final MemoryArchive store = new MemoryArchive();
+    private final LongAdder chainsAsked = new LongAdder();
     private boolean isNetworkDown;
 
     private LineArchive open() {
@@ -56,11 +58,17 @@ class LineArchiveTest {
 
             @Override
             public LineChain chainAt(long account, long position) {
+                chainsAsked.increment();
                 LineChain chain = LineChain.EMPTY;
                 for (StatementLine line : linesOf(account)) {
                     chain = line.position() <= position ? chain.extend(line, new Encoder()) : chain;
                 }
                 return chain;
+            }
+
+            @Override
+            public List<Block> blocksFrom(long height) {
+                return ledger.blocks(height, BLOCKS_PER_VOLUME, Long.MAX_VALUE);
             }
         };
         return new LineArchive(store, network, new LineArchive.Shape(3, 50));
@@ -117,6 +125,7 @@ class LineArchiveTest {
     private void audit() {
         var audit = new LineAudit(store);
         ledger.blocks(1, Long.MAX_VALUE).forEach(audit::check);
+        audit.requireAllChecked();
     }
 
     @Test
@@ -182,7 +191,7 @@ class LineArchiveTest {
                 bytes[random.nextInt(bytes.length)] ^= 1;
                 store.put(name, bytes);
             }
-            archive.check(Runnable::run);
+            archive.check((_, step) -> step.run());
             fill(archive, BLOCKS);
             assertHasLinesAfter(0);
         }
@@ -256,5 +265,29 @@ class LineArchiveTest {
         fill(open(), BLOCKS);
 
         assertHasLinesAfter(afterGap.getFirst().header().firstPosition() - 1);
+    }
+
+    @Test
+    void everyVolumeAfterAGapIsWrittenAgainWithoutAskingForAChainAndTheGapCanBeFilled() {
+        LineArchive archive = open();
+        fill(archive, 10);
+        List<Block> afterGap = blocksAfter(30);
+        archive.add(10, afterGap);
+        fill(archive, 80);
+        chainsAsked.reset();
+
+        store.names().stream().filter(name -> name.endsWith("/index")).forEach(store::delete);
+        archive.check((_, step) -> step.run());
+        assertThat(chainsAsked.sum()).isZero();
+        assertThat(archive.height()).isEqualTo(80);
+        assertThat(new LineAudit(store).gaps()).hasToString("11 to 30");
+        audit();
+
+        archive.fillFirstGap(_ -> true);
+        fill(open(), BLOCKS);
+        assertHasLinesAfter(0);
+        assertThat(new LineAudit(store).gaps().isEmpty()).isTrue();
+        audit();
+        assertThat(store.names()).allMatch(name -> name.matches("lines/([012]/|catalogue).*"));
     }
 }

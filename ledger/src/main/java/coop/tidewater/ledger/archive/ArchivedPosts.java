@@ -1,19 +1,17 @@
 package coop.tidewater.ledger.archive;
 
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The posts in an archive. A page is kept as the answer that a node gave to {@link Query.OfPage}, so it proves itself, and which of its
- * posts were erased by then. For each full volume there is also the list of its pages' roots.
+ * posts were erased by then. For each full volume there is also the {@link VolumeRoots}.
  */
 public final class ArchivedPosts {
     private ArchivedPosts() {}
@@ -33,15 +31,15 @@ public final class ArchivedPosts {
         return Decoder.whole(bytes, Answer::decode);
     }
 
-    public static MerkleTree roots(ArchiveReader archive, long volume) {
-        byte[] bytes = archive.range(rootsName(volume), 0, 2 * Post.PAGES_PER_VOLUME * Hash.BYTES)
-                .orElseThrow(() -> new ArchivedException("it lacks the roots of volume " + volume + " of the posts"));
-        List<Hash> roots = Decoder.whole(bytes, in -> in.list(Post.PAGES_PER_VOLUME, Hash::decode));
-        MalformedException.require(roots.size() == Post.PAGES_PER_VOLUME, "a volume has too few pages");
-        return MerkleTree.of(roots);
+    public static VolumeRoots roots(ArchiveReader archive, long volume) {
+        return VolumeRoots.fromBytes(archive.range(rootsName(volume), 0, VolumeRoots.MAX_BYTES)
+                .orElseThrow(() -> new ArchivedException("it lacks the roots of volume " + volume + " of the posts")));
     }
 
+    /** Of a volume with no page missing. */
     public static byte[] rootsBytes(List<Hash> pageRoots) {
-        return new Encoder().list(pageRoots, Hash::encode).toBytes();
+        var roots = new VolumeRoots.Builder();
+        IntStream.range(0, pageRoots.size()).forEach(page -> roots.add(page, pageRoots.get(page)));
+        return roots.build().orElseThrow().bytes();
     }
 }

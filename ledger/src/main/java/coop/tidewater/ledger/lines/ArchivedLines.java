@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -39,10 +40,22 @@ public final class ArchivedLines implements LineSource {
 
     @Override
     public Optional<SortedGroups> volumeAt(long position) {
+        if (heightAfterGap(position).isPresent()) {
+            return Optional.empty();
+        }
         return catalogue.volumes().stream()
                 .filter(volume -> volume.position() >= position)
                 .findFirst()
                 .map(volume -> open(archive, volume, 0));
+    }
+
+    /** If the archive has left out that position's lines, the first later block whose lines it has. */
+    public OptionalLong heightAfterGap(long position) {
+        return catalogue
+                .openGaps()
+                .filter(gap -> gap.afterPosition() < position && position <= gap.position())
+                .mapToLong(gap -> gap.height() + 1)
+                .findFirst();
     }
 
     /** Throws unless it has the line of one of this block's positions, drawn by lot. */

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -89,12 +90,12 @@ final class ChainTable {
         return lines.written();
     }
 
-    /** Extends the chains by lines that were written before. Each must follow the account's last, unless a gap lies between. */
-    void follow(SortedGroups volume, long gapEnd) {
+    /** Extends the chains by lines that were written before. Each group must follow the account's chain, unless it may leap from it over a gap. */
+    void follow(SortedGroups volume, BiPredicate<LineGroup, LineChain> mayLeap) {
         volume.groups()
                 .forEachRemaining(group -> change(group.account(), row -> {
                     MalformedException.require(
-                            row.chain.equals(group.page().before()) || (gapEnd > 0 && group.after() <= gapEnd),
+                            row.chain.equals(group.page().before()) || mayLeap.test(group, row.chain),
                             "an account's lines do not follow one another");
                     return row.counting(group).with(group.page().walk(_ -> {}));
                 }));

@@ -1,40 +1,47 @@
 package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.ledger.archive.Checksum;
+import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an archive's lines, from its blocks alone. Each call makes a volume. When enough of one level have gathered they are merged
  * into one of the next, so that a month is a few hundred volumes and not 200,000.
  *
- * <p>It keeps nothing but what is in the store. After any failure, a restart or a {@linkplain #check check} that finds damage, it goes on
- * from {@link #height()}. Any thread may use it.
+ * <p>It keeps nothing but what is in the store. After any failure or a restart it goes on from {@link #height()}. A damaged volume
+ * is written again in its place, and the others stay. Any thread may use it.
  */
 public final class LineArchive {
-    /** What it asks of the nodes. The answers are verified, and many threads ask at once. */
+    /** What it asks of the nodes, and of the archive. The answers are verified, and many threads ask at once. */
     public interface Network {
         /** The answer to {@link Query.OfAccount}, at that position or later. */
         Answer account(long account, long minPosition);
 
         /** The account's chain as it was at that position. It is asked only after a gap. */
         LineChain chainAt(long account, long position);
+
+        /** Some consecutive blocks that it was given before, and at least one. They are asked for only to write a volume again. */
+        List<Block> blocksFrom(long height);
     }
 
     /**
@@ -47,6 +54,9 @@ public final class LineArchive {
 
     private static final int PART_BYTES = 8 << 20;
     private static final int QUESTIONS_AT_ONCE = 64;
+
+    /** The pieces of a volume that is being written again are of this level and higher, so their names are nobody else's. */
+    private static final int DRAFT_LEVEL = LineCatalogue.FINAL_LEVEL + 1;
 
     private final ArchiveStore store;
     private final Network network;
@@ -64,7 +74,9 @@ public final class LineArchive {
 
     private LineCatalogue storedCatalogue() {
         try {
-            return LineCatalogue.read(store);
+            return Checksum.read(store, LineCatalogue.COPY_NAME)
+                    .map(LineCatalogue::fromBytes)
+                    .orElseGet(() -> LineCatalogue.read(store));
         } catch (MalformedException damaged) {
             return LineCatalogue.EMPTY;
         }
@@ -77,103 +89,183 @@ public final class LineArchive {
 
     /**
      * Takes verified, consecutive blocks, unless {@link #height()} is no longer what the caller saw. Any between that height and them
-     * are taken to be lost for good.
+     * are a gap.
      */
     public synchronized void add(long heightSeen, List<Block> blocks) {
         if (heightSeen != height()) {
             return;
         }
-        Optional<ChainTable> known = table == null ? recall() : Optional.of(table);
-        if (known.isEmpty()) {
-            return;
-        }
-        ChainTable chains = known.get();
+        ChainTable chains = table == null ? recall(catalogue.volumes()) : table;
         table = null;
         catalogue.retired().forEach(volume -> new VolumeObjects(store, volume).delete());
+        BlockHeader first = blocks.getFirst().header();
+        var gaps = new ArrayList<>(catalogue.gaps());
+        if (first.height() > height() + 1) {
+            gaps.add(new LineCatalogue.Gap(
+                    height(), catalogue.position(), first.height() - 1, first.firstPosition() - 1, false));
+        }
         var volumes = new ArrayList<>(catalogue.volumes());
-        volumes.add(write(blocks, chains));
+        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapEndBefore(first.height()), Map.of()));
         List<LineCatalogue.Volume> retired = mergeNewest(volumes, chains);
-        publish(new LineCatalogue(volumes, retired));
+        publish(new LineCatalogue(volumes, retired, gaps));
         table = chains;
     }
 
     /**
-     * Goes over all that is stored, and gives up the first volume that is damaged and all after it, which are then written again.
+     * Goes over all that is stored, and writes again each volume that is damaged.
      *
-     * @param pacing runs each step, and may rest between them
+     * @param pacing runs each step, which is given with the height up to which the lines do not depend on it. It may rest between them
      */
-    public void check(Consumer<Runnable> pacing) {
-        pacing.accept(this::restoreCatalogue);
-        catalogue.volumes().forEach(volume -> pacing.accept(() -> keepIfIntact(volume)));
+    public void check(BiConsumer<Long, Runnable> pacing) {
+        pacing.accept(0L, this::restoreCatalogue);
+        long height = 0;
+        for (LineCatalogue.Volume volume : catalogue.volumes()) {
+            pacing.accept(height, () -> mend(volume));
+            height = volume.height();
+        }
+    }
+
+    /**
+     * Writes the lines of the first gap, if the archive now holds those heights. A later gap stays: the chains at its beginning may not be
+     * known.
+     */
+    public void fillFirstGap(Predicate<Gaps.Stretch> isHeld) {
+        catalogue.gaps().stream()
+                .findFirst()
+                .filter(gap ->
+                        !gap.isFilled() && isHeld.test(new Gaps.Stretch(gap.afterHeight() + 1, gap.height() + 1)))
+                .ifPresent(this::fill);
+    }
+
+    private synchronized void fill(LineCatalogue.Gap first) {
+        var gaps = new ArrayList<>(catalogue.gaps());
+        gaps.set(0, first.filled());
+        long before = catalogue.volumes().stream()
+                .filter(volume -> volume.height() <= first.height())
+                .count();
+        rewrite((int) before, catalogue.withGaps(gaps));
     }
 
     private synchronized void restoreCatalogue() {
-        if (!storedCatalogue().equals(catalogue)) {
+        byte[] bytes = catalogue.bytes();
+        boolean isStored = Stream.of(store.get(LineCatalogue.NAME), Checksum.read(store, LineCatalogue.COPY_NAME))
+                .allMatch(stored -> Arrays.equals(stored.orElseGet(LineCatalogue.EMPTY::bytes), bytes));
+        if (!isStored) {
             publish(catalogue);
         }
     }
 
     /** One that has been merged away meanwhile is no loss. */
-    private boolean keepIfIntact(LineCatalogue.Volume volume) {
-        if (new VolumeObjects(store, volume).areIntact()) {
-            return true;
-        }
-        synchronized (this) {
-            int place = catalogue.volumes().indexOf(volume);
-            if (place >= 0) {
-                table = null;
-                // Some of these will be written again under the same names, so none may be left to be deleted later.
-                catalogue.retired().forEach(old -> new VolumeObjects(store, old).delete());
-                publish(new LineCatalogue(List.copyOf(catalogue.volumes().subList(0, place)), List.of()));
+    private void mend(LineCatalogue.Volume volume) {
+        if (!new VolumeObjects(store, volume).areIntact()) {
+            synchronized (this) {
+                int place = catalogue.volumes().indexOf(volume);
+                if (place >= 0) {
+                    rewrite(place, catalogue);
+                }
             }
         }
-        return false;
+    }
+
+    /** The volume is left alone until all that is to replace it has been drafted. */
+    private void rewrite(int place, LineCatalogue next) {
+        LineCatalogue.Volume volume = next.volumes().get(place);
+        ChainTable chains = recall(next.volumes().subList(0, place));
+        Map<Bridges.Key, LineChain> bridges = Bridges.read(store, volume);
+        var drafts = new ArrayList<LineCatalogue.Volume>();
+        long height = place == 0 ? 0 : next.volumes().get(place - 1).height();
+        while (height < volume.height()) {
+            List<Block> blocks = blocksAfter(height, volume.height(), next);
+            long gapEnd = next.gapEndBefore(blocks.getFirst().header().height());
+            drafts.add(write(DRAFT_LEVEL, blocks, chains, gapEnd, bridges));
+            mergeNewestDrafts(drafts);
+            height = drafts.getLast().height();
+        }
+        var objects = new VolumeObjects(store, volume);
+        if (!next.equals(catalogue)) {
+            objects.spoil(); // So that a crash from here on leaves it to be written again.
+            publish(next);
+        }
+        merge(drafts, objects);
+        finish(objects, place + 1, chains);
+        drafts.forEach(draft -> new VolumeObjects(store, draft).delete());
+    }
+
+    /** Consecutive ones that are in no open gap. */
+    private List<Block> blocksAfter(long height, long lastHeight, LineCatalogue as) {
+        Optional<LineCatalogue.Gap> skipped =
+                as.openGaps().filter(gap -> gap.afterHeight() == height).findFirst();
+        long from = skipped.map(LineCatalogue.Gap::height).orElse(height) + 1;
+        long last = as.gaps().stream()
+                .flatMapToLong(gap -> LongStream.of(gap.afterHeight(), gap.height()))
+                .filter(edge -> edge >= from)
+                .reduce(lastHeight, Math::min);
+        return network.blocksFrom(from).stream()
+                .filter(block -> block.header().height() <= last)
+                .toList();
+    }
+
+    private void mergeNewestDrafts(List<LineCatalogue.Volume> drafts) {
+        int count = Math.max(2, shape.volumesPerMerge);
+        while (drafts.size() >= count
+                && drafts.get(drafts.size() - count).level() == drafts.getLast().level()) {
+            List<LineCatalogue.Volume> newest = drafts.subList(drafts.size() - count, drafts.size());
+            var objects = new VolumeObjects(store, newest.getLast().oneLevelUp());
+            merge(newest, objects);
+            objects.finish();
+            newest.forEach(draft -> new VolumeObjects(store, draft).delete());
+            newest.clear();
+            drafts.add(objects.volume());
+        }
     }
 
     private void publish(LineCatalogue next) {
+        store.put(LineCatalogue.COPY_NAME, Checksum.added(next.bytes()));
         store.put(LineCatalogue.NAME, next.bytes());
         catalogue = next;
     }
 
-    /** Empty if it met damage, and so has lowered its height. */
-    private Optional<ChainTable> recall() {
-        List<LineCatalogue.Volume> volumes = catalogue.volumes();
-        int finals = catalogue.finalVolumes().size();
-        if (!volumes.stream().skip(Math.max(0, finals - 1)).allMatch(this::keepIfIntact)) {
-            return Optional.empty();
-        }
+    /** The chains at the end of these volumes, which are the first. */
+    private ChainTable recall(List<LineCatalogue.Volume> volumes) {
+        int finals = Math.min(volumes.size(), catalogue.finalVolumes().size());
+        volumes.stream().skip(Math.max(0, finals - 1)).forEach(this::mend);
         ChainTable chains = finals == 0 ? new ChainTable() : ChainTable.load(store, volumes.get(finals - 1));
         volumes.stream()
                 .skip(finals)
-                .forEach(volume -> chains.follow(ArchivedLines.all(store, volume), volume.gapEnd()));
-        return Optional.of(chains);
+                .forEach(volume -> chains.follow(
+                        ArchivedLines.all(store, volume),
+                        (group, _) -> volume.gapEnd() > 0 && group.after() <= volume.gapEnd()));
+        return chains;
     }
 
-    private LineCatalogue.Volume write(List<Block> blocks, ChainTable chains) {
-        BlockHeader first = blocks.getFirst().header();
+    private LineCatalogue.Volume write(
+            int level, List<Block> blocks, ChainTable chains, long gapEnd, Map<Bridges.Key, LineChain> known) {
         BlockHeader last = blocks.getLast().header();
-        long gapEnd = first.height() == height() + 1 ? catalogue.gapEnd() : first.firstPosition() - 1;
         var ofBlocks = new ArrayList<SortedGroups>();
+        var bridges = new Encoder();
         for (Block block : blocks) {
             BlockLines lines = BlockLines.of(block);
-            if (gapEnd > 0) {
-                bridge(lines.accounts(), chains, gapEnd, block.header().firstPosition() - 1);
-            }
+            // An account may have had lines in the gap, so its chain is asked for when its first line after the gap
+            // comes.
+            askAll(
+                    lines.accounts()
+                            .filter(account ->
+                                    gapEnd > 0 && chains.get(account).chain().position() <= gapEnd),
+                    account -> Optional.ofNullable(known.get(new Bridges.Key(gapEnd, account)))
+                            .orElseGet(() ->
+                                    network.chainAt(account, block.header().firstPosition() - 1)),
+                    (account, chain) -> {
+                        Bridges.append(new Bridges.Key(gapEnd, account), chain, bridges);
+                        chains.change(account, row -> row.with(chain));
+                    });
             ofBlocks.add(chains.write(lines));
         }
         var objects = new VolumeObjects(
-                store, new LineCatalogue.Volume(0, last.height(), last.position(), last.timeMillis(), gapEnd));
+                store, new LineCatalogue.Volume(level, last.height(), last.position(), last.timeMillis(), gapEnd));
         writeParts(ofBlocks, objects, group -> chains.change(group.account(), row -> row.counting(group)));
+        Bridges.save(bridges, objects);
         objects.finish();
         return objects.volume();
-    }
-
-    /** An account may have had lines in the gap, so its chain is asked for when its first line after the gap comes. */
-    private void bridge(LongStream accounts, ChainTable chains, long gapEnd, long position) {
-        askAll(
-                accounts.filter(account -> chains.get(account).chain().position() <= gapEnd),
-                account -> network.chainAt(account, position),
-                (account, chain) -> chains.change(account, row -> row.with(chain)));
     }
 
     /** Gives the volumes that it has replaced. */
@@ -185,26 +277,32 @@ public final class LineArchive {
                 break;
             }
             List<LineCatalogue.Volume> newest = volumes.subList(first, volumes.size());
-            if (!newest.stream().allMatch(this::keepIfIntact)) {
-                throw new UnprovedException("some of its lines were damaged, and are being written again");
-            }
+            newest.forEach(this::mend);
             var objects = new VolumeObjects(store, newest.getLast().oneLevelUp());
-            writeParts(
-                    newest.stream()
-                            .map(volume -> ArchivedLines.all(store, volume))
-                            .toList(),
-                    objects,
-                    _ -> {});
+            merge(newest, objects);
             retired.addAll(newest);
             newest.clear();
             volumes.add(objects.volume());
-            if (objects.volume().level() == LineCatalogue.FINAL_LEVEL) {
-                prove(volumes.size(), objects, chains);
-                chains.save(objects);
-            }
-            objects.finish();
+            finish(objects, volumes.size(), chains);
         }
         return retired;
+    }
+
+    private void merge(List<LineCatalogue.Volume> volumes, VolumeObjects into) {
+        writeParts(
+                volumes.stream().map(volume -> ArchivedLines.all(store, volume)).toList(), into, _ -> {});
+        var bridges = new Encoder();
+        volumes.forEach(volume -> bridges.raw(Bridges.bytesOf(store, volume)));
+        Bridges.save(bridges, into);
+    }
+
+    /** @param count of the volumes up to this one */
+    private void finish(VolumeObjects objects, int count, ChainTable chains) {
+        if (objects.volume().level() == LineCatalogue.FINAL_LEVEL) {
+            prove(count, objects, chains);
+            chains.save(objects);
+        }
+        objects.finish();
     }
 
     /** A proof may be of any later block, so an archive that is catching up makes correct ones, which only save less. */

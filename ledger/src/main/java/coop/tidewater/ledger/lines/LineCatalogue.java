@@ -4,6 +4,7 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An archive's volumes of lines, which follow one another from the genesis. It is the one object of theirs that is
@@ -11,9 +12,11 @@ import java.util.List;
  *
  * @param retired volumes that the last change merged away. They are deleted with the next, when no reader has them open any more
  */
-record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
-    static final LineCatalogue EMPTY = new LineCatalogue(List.of(), List.of());
+record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps) {
+    static final LineCatalogue EMPTY = new LineCatalogue(List.of(), List.of(), List.of());
     static final String NAME = "lines/catalogue";
+    /** The archive's own, with a checksum: lines that follow a gap could not be written again without it. */
+    static final String COPY_NAME = "lines/catalogue-copy";
     /** A volume of this level is never merged again, and has the accounts' {@link ChainTable} and their proofs beside it. */
     static final int FINAL_LEVEL = 2;
 
@@ -57,28 +60,74 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired) {
         }
     }
 
+    /**
+     * Blocks that the archive lacked when it wrote the volume after them, which only a vote allows: those above the first height and
+     * position, up to the second.
+     *
+     * @param isFilled it has got them since, and that volume has their lines
+     */
+    record Gap(long afterHeight, long afterPosition, long height, long position, boolean isFilled) {
+        Gap filled() {
+            return new Gap(afterHeight, afterPosition, height, position, true);
+        }
+
+        private static Gap decode(Decoder in) {
+            return new Gap(in.varint(), in.varint(), in.varint(), in.varint(), in.flag());
+        }
+
+        private void encode(Encoder out) {
+            out.varint(afterHeight)
+                    .varint(afterPosition)
+                    .varint(height)
+                    .varint(position)
+                    .flag(isFilled);
+        }
+    }
+
     static LineCatalogue read(ArchiveReader archive) {
-        return archive.range(NAME, 0, MAX_BYTES)
-                .map(bytes -> Decoder.whole(
-                        bytes,
-                        in -> new LineCatalogue(
-                                in.list(MAX_VOLUMES, Volume::decode), in.list(MAX_VOLUMES, Volume::decode))))
-                .orElse(EMPTY);
+        return archive.range(NAME, 0, MAX_BYTES).map(LineCatalogue::fromBytes).orElse(EMPTY);
+    }
+
+    static LineCatalogue fromBytes(byte[] bytes) {
+        return Decoder.whole(
+                bytes,
+                in -> new LineCatalogue(
+                        in.list(MAX_VOLUMES, Volume::decode),
+                        in.list(MAX_VOLUMES, Volume::decode),
+                        in.list(MAX_VOLUMES, Gap::decode)));
     }
 
     byte[] bytes() {
         return new Encoder()
                 .list(volumes, Volume::encode)
                 .list(retired, Volume::encode)
+                .list(gaps, Gap::encode)
                 .toBytes();
+    }
+
+    LineCatalogue withGaps(List<Gap> others) {
+        return new LineCatalogue(volumes, retired, others);
+    }
+
+    Stream<Gap> openGaps() {
+        return gaps.stream().filter(gap -> !gap.isFilled);
     }
 
     long height() {
         return volumes.isEmpty() ? 0 : volumes.getLast().height;
     }
 
-    long gapEnd() {
-        return volumes.isEmpty() ? 0 : volumes.getLast().gapEnd;
+    long position() {
+        return volumes.isEmpty() ? 0 : volumes.getLast().position;
+    }
+
+    /** The last position of the last gap below that block, or 0. A filled one counts: the later tables of chains know nothing of it. */
+    long gapEndBefore(long height) {
+        return gaps.stream()
+                .filter(gap -> gap.height < height)
+                .mapToLong(Gap::position)
+                .max()
+                .orElse(0);
     }
 
     /** They come first. */

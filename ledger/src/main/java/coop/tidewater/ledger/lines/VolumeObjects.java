@@ -64,6 +64,11 @@ final class VolumeObjects {
         }
     }
 
+    /** It is not intact any more, but can still be read. */
+    void spoil() {
+        store.delete(listName());
+    }
+
     void delete() {
         listed().forEach(object -> store.delete(object.name));
         store.delete(listName());

@@ -5,7 +5,7 @@
  * Making    BlockLines turns a block into LineGroups, and extends the accounts' chains
  * Sorting   a SheetWriter packs groups into Sheets under a SheetDirectory; both are SortedGroups, which GroupMerge merges
  * A node    RecentLines, a LineSource
- * Archives  LineArchive writes the volumes, with a LineCatalogue, VolumeObjects and a ChainTable;
+ * Archives  LineArchive writes the volumes, with a LineCatalogue, VolumeObjects, a ChainTable and Bridges;
  *           ArchivedLines, a LineSource, reads them, and LineAudit checks them
  * </pre>
  */

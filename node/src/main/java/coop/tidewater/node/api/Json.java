@@ -20,6 +20,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Inclusion;
@@ -56,6 +57,8 @@ final class Json {
                         .put("stateHash", hash.toString());
             case Response.Blocks(List<Block> blocks) -> object().set("blocks", array(blocks, Json::of));
             case Response.Lines(LinePage page) -> JsonRecords.of(page);
+            case Response.Earlier(Anchor block) ->
+                object().put("earlierThan", time(block.header().timeMillis()));
             case Response.Entry(Transaction transaction, Receipt receipt) ->
                 of(transaction, receipt.inclusion()).setAll(of(receipt));
             case Response.Status status -> of(status);

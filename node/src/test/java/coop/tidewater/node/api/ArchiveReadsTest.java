@@ -35,6 +35,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
@@ -203,6 +204,11 @@ class ArchiveReadsTest {
             @Override
             public LineChain chainAt(long account, long position) {
                 throw new IllegalStateException("there is no gap");
+            }
+
+            @Override
+            public List<Block> blocksFrom(long height) {
+                throw new IllegalStateException("nothing is damaged");
             }
         };
         var store = new MemoryArchive();

@@ -13,6 +13,7 @@ import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
@@ -212,6 +213,11 @@ final class StatementBenchmark {
         @Override
         public Answer account(long account, long minPosition) {
             return node.ledger.read(new Query.OfAccount(account));
+        }
+
+        @Override
+        public List<Block> blocksFrom(long height) {
+            throw new IllegalStateException("nothing is damaged");
         }
 
         @Override

@@ -38,6 +38,7 @@ public sealed interface Response
             case 6 -> Status.decode(in);
             case 20 -> new Lines(LinePage.decode(in));
             case 21 -> Entry.decode(in, certified(named(anchor)));
+            case 22 -> new Earlier(named(anchor));
             default -> throw new MalformedException("there is no response of kind " + kind);
         };
     }
@@ -122,6 +123,23 @@ public sealed interface Response
         @Override
         public void encode(Encoder out) {
             page.encode(out.octet(20));
+        }
+    }
+
+    /**
+     * In place of lines that a vote has let go: a block at or after the chain's last line, from before the time that was asked for. Block time
+     * never falls, so none of those lines is needed.
+     */
+    record Earlier(Anchor anchor) implements Proved {
+        public boolean answers(Request.Lines request) {
+            return !request.end().isEmpty()
+                    && request.end().position() <= anchor.header().position()
+                    && anchor.header().timeMillis() < request.fromMillis();
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(22);
         }
     }
 

@@ -1,0 +1,90 @@
+package coop.tidewater.node.archive;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+
+/**
+ * Asks every known node for something that a vote has let go. It counts as lost only if none gives it, and at least half say that neither they
+ * nor any archive has it. A node that is down, starting or busy has said no such thing.
+ */
+final class Survey {
+    private final LedgerClient client;
+    private volatile boolean hasDiscovered;
+
+    Survey(LedgerClient client) {
+        this.client = client;
+    }
+
+    Optional<List<Block>> blocks(long fromHeight) {
+        return ask(node -> node.blocks(fromHeight).thenApply(blocks -> {
+            if (blocks.isEmpty()) {
+                throw new LedgerException(Problem.Code.BEHIND, "it has no block " + fromHeight);
+            }
+            return blocks;
+        }));
+    }
+
+    Optional<Answer> page(long number) {
+        return ask(node -> node.answer(new Query.OfPage(number), client.position()));
+    }
+
+    /** Empty if it is lost. It throws if that is not known. */
+    private <T> Optional<T> ask(Function<NodeClient, CompletableFuture<T>> request) {
+        if (!hasDiscovered) {
+            client.discover().join();
+            hasDiscovered = true;
+        }
+        List<NodeClient> nodes = client.nodes();
+        var doubts = new ArrayList<CompletionException>();
+        for (NodeClient node : nodes) {
+            try {
+                return Optional.of(request.apply(node)
+                        .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS)
+                        .join());
+            } catch (CompletionException e) {
+                if (!saysItIsLacking(e)) {
+                    doubts.add(e);
+                }
+            }
+        }
+        if (2 * doubts.size() > nodes.size()) {
+            throw doubts.getFirst();
+        }
+        return Optional.empty();
+    }
+
+    static boolean saysItIsLacking(CompletionException failure) {
+        return failure.getCause() instanceof LedgerException problem && problem.code() == Problem.Code.ARCHIVED;
+    }
+
+    /**
+     * The end of a stretch that is lost, and at most {@code end}. A year may be lost, so it looks in growing steps, and may pass over a little
+     * that is given.
+     */
+    static long firstGivenAfter(long lost, long end, LongPredicate isGiven) {
+        long low = lost;
+        long high = end;
+        for (long step = 1; high - low > 1; step = Math.min(2 * step, high - low)) {
+            long probe = low + Math.min(step, (high - low) / 2);
+            if (isGiven.test(probe)) {
+                high = probe;
+            } else {
+                low = probe;
+            }
+        }
+        return high;
+    }
+}

@@ -1,0 +1,311 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.Gaps;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.node.FreePorts;
+import coop.tidewater.node.archive.ArchiveAudit;
+import coop.tidewater.node.archive.ArchiveServer;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.statement.LineChain;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** After a vote to release, an archive leaves out only what is lost, and all the rest is as good as ever. */
+class ReleaseVoteTest extends WithAnArchive {
+    private static final int SEGMENT = Segment.BLOCKS;
+
+    @Test
+    void oneLostTextDoesNotTakeAllLaterPostsWithIt() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        postPages(40, 7);
+        passTo(SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+
+        caughtUp();
+        dropWhatIsReleased();
+
+        assertThat(read(Post.PER_PAGE)).isEqualTo(textOf(Post.PER_PAGE));
+        assertThat(read(40 * Post.PER_PAGE - 1)).isEqualTo(textOf(40 * Post.PER_PAGE - 1));
+        assertThat(audit().leftOut().pages()).hasToString("0");
+    }
+
+    @Test
+    void aNodeThatIsAwayForAMomentDoesNotMakeAnArchiveGiveUp() throws IOException {
+        start(new ScriptedNode());
+        pay();
+        passTo(4 * SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+        Archiver archiver = newArchiver();
+        // The store is asked just before the nodes are.
+        archive.onRead =
+                name -> node.phase = name.equals(Segment.nameOf(0)) ? NodeStatus.Phase.CATCHING_UP : node.phase;
+        assertThatThrownBy(archiver::catchUp).hasMessageContaining("catching up");
+        assertThat(archiver.held()).isEqualTo(Reach.NOTHING);
+
+        archive.onRead = _ -> {};
+        node.phase = NodeStatus.Phase.SERVING;
+        archiver.catchUp();
+        assertThat(audit().blocks().blocks()).isEqualTo(4 * SEGMENT);
+    }
+
+    @Test
+    void anArchiveStillMendsTheBlocksThatItHeldBeforeTheVote() throws IOException {
+        start(new ScriptedNode());
+        passTo(2 * SEGMENT);
+        Archiver archiver = caughtUp();
+        vote(new Change.ReleaseHistory());
+        archiver.catchUp();
+
+        byte[] whole = archive.bytesOf(Segment.nameOf(0));
+        archive.flip(Segment.nameOf(0));
+        archiver.scrub(0);
+
+        assertThat(archive.bytesOf(Segment.nameOf(0))).isEqualTo(whole);
+    }
+
+    @Test
+    void damageThatNobodyCanMendCostsOnlyWhatIsDamaged() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        Receipt paid = pay();
+        postPages(1, Post.NONE);
+        passTo(SEGMENT);
+        Archiver archiver = caughtUp();
+        Operation.Erase erasure = client.erasureOf(9).join();
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+
+        archive.flip(Segment.nameOf(0), 3);
+        archive.flip(Segment.nameOf(0), archive.bytesOf(Segment.nameOf(0)).length - 20);
+        String page = ArchivedPosts.pageName(0);
+        archive.flip(page, textIn(page).indexOf("post 7."));
+        archiver.scrub(0);
+        node.order(List.of(node.sign(0, erasure)));
+        passTo(2 * SEGMENT);
+        archiver.catchUp();
+
+        assertThat(archiver.held()).isEqualTo(new Reach(2 * SEGMENT, 1));
+        assertThat(new Segment(archive, 0).allBlocks()).hasSize(SEGMENT - 1);
+        assertThat(receiptAt(paid)).isEqualTo(paid);
+        assertThat(read(8)).isEqualTo(textOf(8));
+        assertThat(textIn(page)).doesNotContain("post 9.");
+    }
+
+    private String textIn(String name) {
+        return new String(archive.bytesOf(name), ISO_8859_1);
+    }
+
+    @Test
+    void thePaymentsJustAfterAVoteKeepTheirReceipts() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        passTo(4 * SEGMENT);
+        vote(new Change.ReleaseHistory());
+        Receipt first = pay();
+        listTheArchive();
+        passTo(5 * SEGMENT);
+        Receipt later = pay();
+        passTo(6 * SEGMENT);
+
+        attestAndDrop(caughtUp());
+
+        assertThat(archive.names()).doesNotContain(Segment.nameOf(3));
+        assertThat(node.ledger.blockAt(later.position())).isEmpty();
+        assertThat(receiptAt(first)).isEqualTo(first);
+        assertThat(receiptAt(later)).isEqualTo(later);
+    }
+
+    /** An archive that was stopped, a vote while it was, and another when it had caught up. */
+    @Test
+    void bothSidesOfAGapAreFoundAndAuditedAndTheGapIsNamed() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        Receipt before = pay();
+        passTo(SEGMENT + 10);
+        Receipt justBefore = pay();
+        Archiver archiver = caughtUp();
+        Receipt lost = pay();
+        passTo(6 * SEGMENT + 20);
+        vote(new Change.ReleaseHistory());
+        passTo(7 * SEGMENT);
+        long fromMillis = node.timeMillis += Duration.ofDays(1).toMillis();
+        Receipt after = pay();
+        passTo(8 * SEGMENT);
+        archiver.catchUp();
+        node.timeMillis += 1000;
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+
+        assertThat(List.of(before, justBefore, after))
+                .allMatch(paid -> receiptAt(paid).equals(paid));
+        assertThat(ScriptedNode.failureOf(client.entryAt(lost.position())).code())
+                .isEqualTo(Problem.Code.ARCHIVED);
+        assertThat(statementFrom(fromMillis)).containsExactly(after.position());
+        assertThatThrownBy(() -> statementFrom(1000)).hasMessageContaining("a vote has let them go");
+        ArchiveAudit.Report report = audit();
+        assertThat(report.leftOut().blocks()).hasToString("76 to 404");
+        assertThat(report.leftOut().lines()).hasToString("76 to 405");
+        assertThat(report.linesHeight()).isEqualTo(8 * SEGMENT);
+
+        archive.delete(Segment.nameOf(7));
+        assertThatThrownBy(this::audit).hasMessageContaining("the blocks from 449");
+        archive.delete("waiver");
+        assertThatThrownBy(this::audit).hasMessageContaining("no vote has let go");
+    }
+
+    @Test
+    void aLaterPeriodHasItsStatementEvenWithNoArchive() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        long fromMillis = node.timeMillis += 1000;
+        Receipt paid = pay();
+
+        assertThat(node.ledger.lines().volumeAt(1)).isEmpty();
+        assertThat(statementFrom(fromMillis)).containsExactly(paid.position());
+        assertThatThrownBy(() -> statementFrom(1000)).hasMessageContaining("none is listed");
+    }
+
+    @Test
+    void onlyABlockBetweenTheLinesAndThePeriodShowsThatTheyAreNotNeeded() throws IOException {
+        start(new ScriptedNode());
+        Receipt paid = pay();
+        var proof = new Response.Earlier(Anchor.of(paid.block()));
+        var chain = new LineChain(paid.position(), Hash.ZERO);
+
+        assertThat(proof.answers(new Request.Lines(0, chain, node.timeMillis + 1, 1)))
+                .isTrue();
+        assertThat(proof.answers(new Request.Lines(0, chain, node.timeMillis, 1)))
+                .isFalse();
+        assertThat(proof.answers(
+                        new Request.Lines(0, new LineChain(paid.position() + 1, Hash.ZERO), node.timeMillis + 1, 1)))
+                .isFalse();
+    }
+
+    @Test
+    void whatWasLeftOutIsTakenWhenItTurnsUpAndGetsItsLines() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        Receipt first = pay();
+        postPages(2, Post.NONE);
+        passTo(3 * SEGMENT);
+        var away = new Store();
+        new Archiver(away, Optional.empty(), client, Optional.empty()).catchUp();
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        pay();
+        passTo(4 * SEGMENT);
+        Archiver archiver = caughtUp();
+        attestAndDrop(archiver);
+        assertThat(audit().leftOut().pages()).hasToString("0 to 1");
+
+        Address other = FreePorts.next();
+        try (var _ = new ArchiveServer(away, other)) {
+            vote(new Change.SetArchive(ARCHIVIST + 1, "http://" + other));
+            archiver.glean(0);
+        }
+        vote(new Change.SetArchive(ARCHIVIST + 1, ""));
+
+        assertThat(audit().leftOut()).isEqualTo(new ArchiveAudit.LeftOut(Gaps.NONE, Gaps.NONE, Gaps.NONE));
+        assertThat(receiptAt(first)).isEqualTo(first);
+        assertThat(read(300)).isEqualTo(textOf(300));
+        assertThat(statementFrom(0)).hasSize(2 * Post.PER_PAGE + 1).endsWith(first.position());
+    }
+
+    @Test
+    void damagedLinesAfterAGapAreWrittenAgainAndTheLaterOnesStay() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        passTo(SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+        listTheArchive();
+        for (int segments = 2; segments <= 4; segments++) {
+            pay();
+            passTo((long) segments * SEGMENT);
+        }
+        attestAndDrop(caughtUp());
+
+        for (String name : archive.names().stream()
+                .filter(each -> each.startsWith("lines/"))
+                .toList()) {
+            byte[] whole = archive.bytesOf(name);
+            archive.flip(name);
+            Archiver restarted = newArchiver();
+            archive.onWrite = _ -> assertThat(restarted.held().height()).isEqualTo(4 * SEGMENT);
+            restarted.scrub(0);
+            assertThat(archive.bytesOf(name)).as(name).isEqualTo(whole);
+        }
+        assertThat(client.entryOf(0, 3).join().receipt().block().header().height())
+                .isEqualTo(3 * SEGMENT + 1);
+        assertThat(audit().linesHeight()).isEqualTo(4 * SEGMENT);
+    }
+
+    /** The archive took the first page early, and lost the second to a vote. The other 1,022 came later. */
+    @Test
+    @Tag("long")
+    @Timeout(600)
+    void aVolumeWithALostPageIsReadAndErasedFromLikeAnyOther() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        node.order(LongStream.range(1, MEMBERS)
+                .mapToObj(member -> node.sign(member, new Operation.Join(ScriptedNode.SQUARE)))
+                .toList());
+        post(1, Post.PER_PAGE);
+        Archiver archiver = caughtUp();
+        post(Post.PER_PAGE, 2 * Post.PER_PAGE);
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        post(2 * Post.PER_PAGE, 4 * Post.PER_PAGE);
+        archiver.catchUp();
+        post(4 * Post.PER_PAGE, 1 << Post.VOLUME_LEVELS);
+        passTo(2 * SEGMENT);
+        archiver.catchUp();
+        assertThat(archiver.held()).isEqualTo(new Reach(2 * SEGMENT, Post.PAGES_PER_VOLUME));
+        attestAndDrop(archiver);
+
+        for (long post : List.of(5L, 2L * Post.PER_PAGE, 100_000L)) {
+            assertThat(read(post)).isEqualTo(textOf(post));
+            var erasure = node.sign(post % MEMBERS, client.erasureOf(post).join());
+            assertThat(node.order(List.of(erasure)).outcome(0).verdict()).isEqualTo(Verdict.DONE);
+        }
+        passTo(4 * SEGMENT);
+        archiver.catchUp();
+        assertThat(archiver.held().height()).isEqualTo(4 * SEGMENT);
+        assertThat(audit().leftOut().pages()).hasToString("1");
+    }
+
+    private void post(long from, long until) {
+        for (long first = from; first < until; first += 1 << 14) {
+            node.order(LongStream.range(first, Math.min(until, first + (1 << 14)))
+                    .mapToObj(
+                            post -> node.sign(post % MEMBERS, Operation.Publish.of(ScriptedNode.SQUARE, textOf(post))))
+                    .toList());
+        }
+    }
+}
