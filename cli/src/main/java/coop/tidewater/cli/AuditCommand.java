@@ -110,6 +110,7 @@ final class AuditCommand implements Task {
             if (!Files.isDirectory(data.ledger())) {
                 throw new CommandException(config.dataFolder() + " holds no ledger yet");
             }
+            RocksStore.requireSound(data.ledger());
             try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(data.ledger()))) {
                 report(audit(kept, config.foundingState(), data.clearScratch()));
             } finally {

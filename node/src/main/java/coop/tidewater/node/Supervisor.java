@@ -9,10 +9,18 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.api.NodeStatus;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +33,11 @@ final class Supervisor implements AutoCloseable {
     static final long RESERVE_BYTES = 256_000_000;
 
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
+    private static final Pattern NO_ROOM = Pattern.compile("No space left on device|Disk quota exceeded");
+
+    /** More than a start makes. */
+    private static final int FILES_TO_START = 64;
+
     private static final int MAX_REPAIRS_IN_A_ROW = 3;
     private static final Duration RECOVERED_AFTER = Duration.ofMinutes(10);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
@@ -63,12 +76,42 @@ final class Supervisor implements AutoCloseable {
         } else if (free < RESERVE_BYTES) {
             awaitsRoom |= node.failure().isPresent(); // Something else filled the disk, and a write failed.
         } else if (awaitsRoom) {
-            if (free >= 2 * RESERVE_BYTES) {
+            if (free >= 2 * RESERVE_BYTES && canMakeFiles()) {
                 awaitsRoom = false;
                 restartAfter(_ -> "the disk has room again");
             }
+        } else if (node.failure().filter(this::isForLackOfRoom).isPresent()) {
+            awaitsRoom = true;
         } else {
             node.failure().ifPresent(this::repair);
+        }
+    }
+
+    /** The count of free bytes shows neither a lack of inodes nor a quota. The system's words may be in another language. */
+    private boolean isForLackOfRoom(Throwable failure) {
+        List<Throwable> causes =
+                Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+        return causes.stream()
+                        .anyMatch(cause -> NO_ROOM.matcher(String.valueOf(cause.getMessage()))
+                                .find())
+                || (causes.stream().anyMatch(cause -> cause instanceof IOException || cause instanceof StoreException)
+                        && !isDamage(failure)
+                        && !canMakeFiles());
+    }
+
+    private boolean canMakeFiles() {
+        List<Path> probes = IntStream.range(0, FILES_TO_START)
+                .mapToObj(index -> config.dataFolder().resolve("probe-" + index))
+                .toList();
+        try {
+            for (Path probe : probes) {
+                Files.write(probe, new byte[1]);
+            }
+            return true;
+        } catch (IOException none) {
+            return false;
+        } finally {
+            probes.stream().map(Path::toFile).forEach(File::delete);
         }
     }
 

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -156,6 +157,23 @@ class RecoveryTest {
         assertThat(filesOf(2, "evidence-").getFirst().resolve("account.txt"))
                 .content()
                 .contains("is not the certified one");
+    }
+
+    @Test
+    void aNodeWhoseWriteFoundNoRoomGoesOnThoughBytesWereFreeAllAlong() throws Exception {
+        var failsOnce = new AtomicBoolean();
+        network.start(0, 1, 3);
+        startInProcess(2, altering("send", _ -> {
+            if (failsOnce.getAndSet(false)) {
+                throw new UncheckedIOException(new IOException("events/7: No space left on device"));
+            }
+        }));
+        payThrough(2);
+
+        failsOnce.set(true);
+        await(() -> !failsOnce.get());
+
+        payThrough(2);
     }
 
     @Test
