@@ -50,6 +50,7 @@ final class FairScheduler {
     private final FairQueue<Job> waiting = new FairQueue<>();
     private final TokenBucket ration = new TokenBucket();
     private double share = Double.POSITIVE_INFINITY;
+    private LongSupplier pauseNanos = () -> 0;
     private int freeSlots;
     private boolean isDispatchDue;
 
@@ -68,6 +69,12 @@ final class FairScheduler {
     /** From now on its jobs get only this part of the time, however many there are. */
     FairScheduler rationedTo(double shareOfTime) {
         share = shareOfTime;
+        return this;
+    }
+
+    /** For jobs that use up something other than time. None begins while that says to wait. */
+    FairScheduler pausedBy(LongSupplier nanos) {
+        pauseNanos = nanos;
         return this;
     }
 
@@ -119,7 +126,7 @@ final class FairScheduler {
 
     private long restNanos() {
         if (share == Double.POSITIVE_INFINITY) {
-            return 0;
+            return pauseNanos.getAsLong();
         }
         double balance = ration.refill(Source.nowMillis(), share * NANOS_PER_SECOND, BURST_NANOS);
         return balance > 0 ? 0 : Math.max(SLICE_NANOS, (long) (-balance / share));

@@ -5,10 +5,15 @@ import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.node.config.Address;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,7 +23,15 @@ public final class ArchiveServer implements AutoCloseable {
     private static final Pattern PATH = Pattern.compile("(/[a-z0-9-]{1,64}){1,6}");
 
     private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
-    private static final int PIECE_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 256 << 10;
+
+    /** Twice what a node asks at once. An answer that is not read holds a piece in memory, and keeps only its own address waiting. */
+    private static final int ANSWERS_PER_ADDRESS = 16;
+
+    private static final Duration MOST_WAIT = Duration.ofSeconds(3);
+
+    /** An IPv6 host has all of a /64. */
+    private static final int PREFIX_BYTES = 8;
 
     static {
         // The JDK reads these once. Without the first, every small answer waits 40 ms for an acknowledgement.
@@ -27,6 +40,8 @@ public final class ArchiveServer implements AutoCloseable {
                         "true",
                         "sun.net.httpserver.maxReqTime",
                         "10",
+                        "sun.net.httpserver.maxReqHeaderSize",
+                        "16384",
                         "sun.net.httpserver.maxRspTime",
                         "60")
                 .forEach(System.getProperties()::putIfAbsent);
@@ -34,13 +49,19 @@ public final class ArchiveServer implements AutoCloseable {
 
     private final ArchiveStore store;
     private final HttpServer server;
-    private final ExecutorService threads = Executors.newFixedThreadPool(
-            64, Thread.ofPlatform().name("archive-server").daemon().factory());
+    /** The JDK reads a request on the thread that is to answer it, so with a fixed number of threads half-sent requests would take all. */
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("archive-server").factory());
+
+    private final Map<String, Asker> askers = new ConcurrentHashMap<>();
+
+    /** @param requests those that are being answered, or wait for that */
+    private record Asker(Semaphore answers, int requests) {}
 
     public ArchiveServer(ArchiveStore store, Address address) throws IOException {
         this.store = store;
         try {
-            this.server = HttpServer.create(address.resolve(), 1024, "/", this::answer);
+            this.server = HttpServer.create(address.resolve(), 1024, "/", this::answerInTurn);
         } catch (IOException e) {
             throw new IOException("cannot serve the archive on " + address + ": " + e.getMessage(), e);
         }
@@ -48,17 +69,41 @@ public final class ArchiveServer implements AutoCloseable {
         server.start();
     }
 
-    private void answer(HttpExchange exchange) throws IOException {
+    private void answerInTurn(HttpExchange exchange) throws IOException {
+        byte[] address = exchange.getRemoteAddress().getAddress().getAddress();
+        String prefix = HexFormat.of().formatHex(address, 0, Math.min(address.length, PREFIX_BYTES));
+        Semaphore answers = askers.merge(
+                        prefix,
+                        new Asker(new Semaphore(ANSWERS_PER_ADDRESS, true), 1),
+                        (known, _) -> new Asker(known.answers, known.requests + 1))
+                .answers;
         try (exchange) {
-            String path = exchange.getRequestURI().getRawPath();
-            boolean isRead = exchange.getRequestMethod().equals("GET")
-                    && PATH.matcher(path).matches();
-            OptionalLong size = isRead ? store.size(path.substring(1)) : OptionalLong.empty();
-            if (size.isEmpty()) {
-                exchange.sendResponseHeaders(404, -1);
-            } else {
-                send(exchange, path.substring(1), size.getAsLong());
+            if (!answers.tryAcquire(MOST_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
+                exchange.sendResponseHeaders(503, -1);
+                return;
             }
+            try {
+                answer(exchange);
+            } finally {
+                answers.release();
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        } finally {
+            askers.computeIfPresent(
+                    prefix, (_, known) -> known.requests == 1 ? null : new Asker(known.answers, known.requests - 1));
+        }
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getRawPath();
+        boolean isRead =
+                exchange.getRequestMethod().equals("GET") && PATH.matcher(path).matches();
+        OptionalLong size = isRead ? store.size(path.substring(1)) : OptionalLong.empty();
+        if (size.isEmpty()) {
+            exchange.sendResponseHeaders(404, -1);
+        } else {
+            send(exchange, path.substring(1), size.getAsLong());
         }
     }
 

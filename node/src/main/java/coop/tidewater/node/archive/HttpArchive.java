@@ -78,7 +78,7 @@ public record HttpArchive(String address) implements ArchiveReader {
         }
     }
 
-    private static UncheckedIOException failure(String why) {
+    static UncheckedIOException failure(String why) {
         return new UncheckedIOException(why, new IOException(why));
     }
 }

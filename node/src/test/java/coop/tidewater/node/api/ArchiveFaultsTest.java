@@ -1,13 +1,21 @@
 package coop.tidewater.node.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.Audit;
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive whose store fails, or which lies. */
 class ArchiveFaultsTest extends WithAnArchive {
@@ -54,6 +63,36 @@ class ArchiveFaultsTest extends WithAnArchive {
 
         archive.flip("progress", archive.bytesOf("progress").length - 1);
         assertThat(caughtUp().held()).isEqualTo(new Reach(Segment.BLOCKS, 0));
+    }
+
+    /** A lying node carries a member's post and one forged item in the same event. */
+    @Test
+    @ExpectedToFail(
+            value = "storage-21: the evidence against a forger holds its event's texts",
+            withExceptions = AssertionError.class)
+    void noBlockHoldsATextOnceItIsErased() throws IOException {
+        start(new ScriptedNode());
+        String text = "a text that its author will want gone";
+        Action post = node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, text.getBytes(UTF_8)));
+        Event event = Event.create(
+                node.network,
+                0,
+                new Slot(3, 0, 0),
+                List.of(),
+                node.timeMillis,
+                Payload.of(List.of(post.toItem(), new Item(new byte[] {1}))),
+                hash -> ScriptedNode.keysOf(3).nodeKey().sign(hash.bytes()));
+        long number = node.order(CheckedEvent.of(event, node.network, node.ledger.roster()))
+                .outcome(0)
+                .created()
+                .orElseThrow();
+        node.order(List.of(node.sign(0, client.erasureOf(number).join())));
+        passTo(Segment.BLOCKS);
+        caughtUp();
+
+        assertThat(new String(client.blocks(1).join().getFirst().body(), ISO_8859_1))
+                .doesNotContain(text);
+        assertThat(archive.names()).noneMatch(name -> new String(archive.bytesOf(name), ISO_8859_1).contains(text));
     }
 
     private static void fail(String why) {
