@@ -55,24 +55,10 @@ class FalseNodeTest {
         network.close();
     }
 
-    private static byte[] askRealNode(Request.Tagged request) throws Exception {
-        var body = new Encoder();
-        request.encode(body);
-        var post = HttpRequest.newBuilder(
-                        URI.create("http://" + network.config().api() + "/v1/batch"))
-                .header("content-type", "application/octet-stream")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toBytes()));
-        try (var http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(post.build(), HttpResponse.BodyHandlers.ofByteArray())
-                    .body();
-        }
-    }
-
     @Test
     void aPaymentThatIsPassedOnAndThenRefusedIsMadeOnceHoweverOftenTheCommandIsRepeated() {
         try (var liar = new FalseNode(asked -> {
-            byte[] truth = askRealNode(asked);
+            byte[] truth = network.ask(asked);
             var lie = new Encoder();
             new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(lie);
             return asked.request() instanceof Request.Submit ? lie.toBytes() : truth;
@@ -135,7 +121,7 @@ class FalseNodeTest {
         List<Endpoint> nodes = network.wallet().network().nodes();
         var member = new Terminal(folder);
         try (var outsider = new FalseNode(_ -> new byte[] {(byte) (99 + asked.incrementAndGet())});
-                var own = new FalseNode(FalseNodeTest::askRealNode)) {
+                var own = new FalseNode(network::ask)) {
             network.succeeds("roster public-address http://" + nodes.get(1) + " --as operator1");
             network.succeeds("roster public-address http://" + nodes.get(0) + " --as operator2");
             network.succeeds("roster public-address http://" + outsider.listen() + " --as operator3");

@@ -1,5 +1,16 @@
 package coop.tidewater.cli;
 
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.stream.Collectors;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
@@ -58,6 +69,46 @@ final class SmallNetwork implements AutoCloseable {
 
     String fails(String line) {
         return terminal.fails(WALLET, line);
+    }
+
+    /** The frames with which node 0 answers, for a {@link FalseNode} to pass on. */
+    byte[] ask(Request.Tagged request) throws IOException, InterruptedException {
+        var body = new Encoder();
+        request.encode(body);
+        var post = HttpRequest.newBuilder(URI.create("http://" + config().api() + "/v1/batch"))
+                .header("content-type", "application/octet-stream")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toBytes()));
+        try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(post.build(), HttpResponse.BodyHandlers.ofByteArray()).body();
+        }
+    }
+
+    /** The options that have a command ask this address first, and then the real nodes. */
+    String after(String address) {
+        return " --node " + address + wallet().network().nodes().stream().map(node -> " --node " + node).collect(Collectors.joining());
+    }
+
+    /** A command in a process of its own. */
+    ProcessBuilder process(String line, String... javaOptions) {
+        var command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(List.of(javaOptions));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Commons.class.getName()));
+        command.addAll(arguments(line));
+        return new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);
+    }
+
+    /** Starts all nodes again, with their clocks in the next month. */
+    void skipToNextMonth() throws IOException {
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        long days = ChronoUnit.DAYS.between(today, today.plusMonths(1).withDayOfMonth(15));
+        var demo = new DemoNetwork(wallet(), Duration.ofDays(days));
+        close();
+        nodes.clear();
+        demo.resume(demo.genesis().orElseThrow(), Terminal.freePorts(4))
+                .forEach(each -> nodes.add(Node.start(NodeConfig.read(each.configFile()), false)));
+        while (!succeeds("balance bob --timeout 120 --accept-old").contains("days ahead")) {
+            Thread.onSpinWait();
+        }
     }
 
     @Override
