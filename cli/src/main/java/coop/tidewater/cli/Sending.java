@@ -32,6 +32,11 @@ final class Sending {
             description = "Where to save the receipt (default: under DIR/receipts).")
     private @Nullable Path receiptFile;
 
+    /** Is shown a receipt before the member is. If it throws, the action stays on disk. */
+    interface Check {
+        void of(Action action, Receipt receipt) throws IOException;
+    }
+
     boolean namesReceiptFile() {
         return receiptFile != null;
     }
@@ -45,7 +50,11 @@ final class Sending {
      * may have passed the action on all the same.
      */
     Outcome send(Session session, Action action) throws IOException {
-        Outcome outcome = send(session, action, receiptFile);
+        return send(session, action, (_, _) -> {});
+    }
+
+    Outcome send(Session session, Action action, Check check) throws IOException {
+        Outcome outcome = send(session, action, receiptFile, check);
         if (!outcome.succeeded()) {
             throw new CommandException(outcome.verdict().reason());
         }
@@ -53,9 +62,10 @@ final class Sending {
     }
 
     /** Gives whatever outcome the action has. */
-    Outcome send(Session session, Action action, @Nullable Path namedFile) throws IOException {
+    Outcome send(Session session, Action action, @Nullable Path namedFile, Check check) throws IOException {
         try (var pending = PendingFile.keep(online.home().wallet(), action)) {
             Receipt receipt = await(session, action, pending);
+            check.of(action, receipt);
             keep(session, action, receipt, namedFile);
             pending.settle();
             return receipt.outcome();

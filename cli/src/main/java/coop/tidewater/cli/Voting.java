@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Words;
+import java.util.concurrent.CompletionException;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.protocol.access.Motion;
@@ -39,6 +41,8 @@ final class Voting {
             try (Session session = acting.open()) {
                 AccessWords.linesOf(session.access(ward()))
                         .forEach(line -> acting.home().say("  " + line));
+            } catch (CompletionException e) {
+                acting.home().warn("the vote is cast, but no node has shown where the account stands: " + Words.explain(e));
             }
         }
     }

@@ -1,5 +1,20 @@
 package coop.tidewater.cli;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.ArrayList;
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.Node;
+import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Frame;
@@ -64,5 +79,52 @@ class RepeatsTest {
         })) {
             assertThat(network.fails(command + " --node " + lossy.listen())).contains("It may still be done");
         }
+    }
+
+    @Test
+    void nextMonthsRentIsCollectedThoughLastMonthsAnswerWasLost() throws IOException {
+        network.succeeds("mandate monthly Rent bob 300 --as alice");
+        losingItsAnswer("mandate collect alice --as bob");
+        // The landlord repeats the command, as he is told to.
+        assertThat(network.succeeds("mandate collect alice --as bob")).contains("Nothing is due");
+        assertThat(network.succeeds("balance alice")).contains("has 700 credits");
+
+        network.skipToNextMonth();
+        String said = network.succeeds("mandate collect alice --as bob");
+
+        assertThat(network.succeeds("balance alice")).as("after: %s", said).contains("has 400 credits");
+    }
+
+    @Test
+    void aHaltLocksTheAccountThoughAnEarlierOnesAnswerWasLost() {
+        network.succeeds("access guardians bob carol --as alice");
+        losingItsAnswer("access halt --for alice --as bob");
+        network.succeeds("access withdraw --for alice --as bob");
+
+        String said = network.succeeds("access halt --for alice --as bob");
+
+        assertThat(network.succeeds("account alice")).as("after: %s", said).contains("locked");
+    }
+
+    @Test
+    void lastMonthsPaymentNeitherPassesForThisMonthsNorIsMadeAgainUnasked() throws IOException {
+        losingItsAnswer("pay bob 100 --as carol");
+        try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
+            assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow())).contains(": done.");
+        }
+        losingItsAnswer("pay bob 100 --as alice");
+        network.skipToNextMonth();
+
+        network.succeeds("pay bob 100 --as carol");
+        assertThat(network.succeeds("balance carol")).contains("has 800 credits");
+
+        for (int retry = 0; retry < 3; retry++) {
+            assertThat(network.fails("pay bob 100 --as alice")).contains("nothing new was done", "--again");
+        }
+        assertThat(network.fails("pay bob 100 --as alice --sign-only")).contains("nothing was signed");
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+        network.succeeds("pay bob 100 --as alice --again");
+        network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 }
