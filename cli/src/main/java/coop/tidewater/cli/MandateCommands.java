@@ -1,5 +1,15 @@
 package coop.tidewater.cli;
 
+import java.util.concurrent.CompletionException;
+import java.time.ZoneOffset;
+import java.time.Instant;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Statement;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.LedgerClock;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
@@ -34,14 +44,31 @@ final class MandateCommands {
                     @Nullable
                     YearMonth from)
             throws IOException {
+        long payee = voting.acting().wallet().account(recipient);
+        String normal = PaymentRun.normalised(name);
         voting.vote(session -> new Motion.Grant(new Mandate.Monthly(
                 senderOf(voting, session),
-                PaymentRun.normalised(name),
-                voting.acting().wallet().account(recipient),
+                normal,
+                payee,
                 amount,
-                from == null
-                        ? Mandate.Monthly.monthOf(session.client().clock().newestBlockMillis())
-                        : Mandate.Monthly.number(from))));
+                Mandate.Monthly.number(from == null ? thisMonthIfUnpaid(voting.ward(), normal, payee, session) : from))));
+    }
+
+    /** A mandate that has ended, as with a change of key, leaves no trace but its lines. A new one would collect that month again. */
+    private static YearMonth thisMonthIfUnpaid(long payer, String name, long payee, Session session) {
+        Reading<Account> present = session.read(new Query.OfAccount(payer));
+        YearMonth month = YearMonth.from(Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
+        if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
+                .entries()
+                .map(Statement.Entry::line)
+                .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
+                        && line.counterparty() == payee
+                        && line.reference().equals(name))) {
+            throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
+                    + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
+                    + ", or --from " + month + " to pay for this month once more");
+        }
+        return month;
     }
 
     @Command(
@@ -66,25 +93,52 @@ final class MandateCommands {
                     "Make the monthly payments that are due from these accounts to you, or from you. It is safe to repeat.")
     void collect(@Mixin Acting acting, @Parameters(paramLabel = "PAYER", arity = "1..*") List<String> payers)
             throws IOException {
-        var due = new ArrayList<Operation.Collect>();
-        try (Session session = acting.open()) {
-            payers.forEach(
-                    payer -> due.addAll(dueFrom(acting.wallet().account(payer), acting.signersAccount(), session)));
+        Dues due = duesFrom(payers, acting);
+        if (due.payments().isEmpty()) {
+            due.requireCurrent();
+            acting.home().say("Nothing is due.");
+            return;
         }
-        int failures = 0;
-        for (Operation.Collect payment : due) {
+        boolean hasFailed = false;
+        for (Operation.Collect payment : due.payments()) {
             try {
                 acting.perform(payment);
-            } catch (CommandException e) {
+            } catch (CommandException | CompletionException e) {
                 // One tenant who is short must not keep the others' rent from being paid.
                 acting.home().warn(Words.explain(e));
-                failures++;
+                hasFailed = true;
             }
         }
-        if (failures > 0) {
-            throw new CommandException(failures + " of " + due.size() + " payments were not made");
+        // The ledger has the last word: an action whose answer was lost may have been applied, and another may have come first.
+        int left = hasFailed ? duesFrom(payers, acting).payments().size() : 0;
+        if (left > 0) {
+            throw new CommandException(left + " of " + due.payments().size() + " payments are not proved to be made");
         }
-        acting.home().say(due.isEmpty() ? "Nothing is due." : "All that was due is paid.");
+        acting.home().say(hasFailed ? "Nothing more is due." : "All that was due is paid.");
+    }
+
+    private record Dues(List<Operation.Collect> payments, long asOfMillis) {
+        /** An old answer is good for finding what is due, but does not show that nothing is. */
+        void requireCurrent() {
+            long now = System.currentTimeMillis();
+            if (now - asOfMillis > LedgerClock.MAX_AGE.toMillis()
+                    || Mandate.Monthly.monthOf(now) > Mandate.Monthly.monthOf(asOfMillis)) {
+                throw new CommandException("nothing was due at " + Words.time(asOfMillis)
+                        + ", but no node has proved what is due now. It is safe to repeat the command.");
+            }
+        }
+    }
+
+    private static Dues duesFrom(List<String> payers, Acting acting) throws IOException {
+        var due = new ArrayList<Operation.Collect>();
+        long oldestMillis = Long.MAX_VALUE;
+        try (Session session = acting.open()) {
+            for (String payer : payers) {
+                due.addAll(dueFrom(acting.wallet().account(payer), acting.signersAccount(), session));
+                oldestMillis = Math.min(oldestMillis, session.lastReadMillis());
+            }
+        }
+        return new Dues(due, oldestMillis);
     }
 
     private static List<Operation.Collect> dueFrom(long payer, long signer, Session session) {

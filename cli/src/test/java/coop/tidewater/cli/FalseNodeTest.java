@@ -110,6 +110,7 @@ class FalseNodeTest {
                     .contains("3 h ago", "stands still", "clock")
                     .doesNotContain("credits");
             assertThat(terminal.succeeds("old", "balance dana --accept-old")).contains("77 credits", "3 h ago");
+            assertThat(terminal.fails("old", "mandate collect dana --as dana")).doesNotContain("Nothing is due");
             assertThat(terminal.succeeds("old", "pay 1-95 1 --as dana --sign-only"))
                     .contains("3 h ago");
         }

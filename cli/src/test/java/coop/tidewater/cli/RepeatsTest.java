@@ -71,20 +71,27 @@ class RepeatsTest {
 
     /** The action is ordered, and the command gets no proof of that: as when it is killed, or the link breaks. */
     private void losingItsAnswer(String command) {
+        Terminal.Result result = withoutItsReceipt(command);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output()).contains("It may still be done");
+    }
+
+    private Terminal.Result withoutItsReceipt(String command) {
         try (var lossy = new FalseNode(asked -> {
             byte[] truth = network.ask(asked);
             var lie = new Encoder();
             new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(lie);
             return asked.request() instanceof Request.Submit ? lie.toBytes() : truth;
         })) {
-            assertThat(network.fails(command + " --node " + lossy.listen())).contains("It may still be done");
+            return new Terminal(network.folder).run("net", command + " --node " + lossy.listen());
         }
     }
 
     @Test
     void nextMonthsRentIsCollectedThoughLastMonthsAnswerWasLost() throws IOException {
         network.succeeds("mandate monthly Rent bob 300 --as alice");
-        losingItsAnswer("mandate collect alice --as bob");
+        // It asks the ledger what is still due, so it succeeds, and leaves the action behind.
+        assertThat(withoutItsReceipt("mandate collect alice --as bob").output()).contains("It may still be done", "Nothing more is due");
         // The landlord repeats the command, as he is told to.
         assertThat(network.succeeds("mandate collect alice --as bob")).contains("Nothing is due");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
@@ -125,6 +132,20 @@ class RepeatsTest {
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
         network.succeeds("pay bob 100 --as alice --again");
         network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains("has 700 credits");
+    }
+
+    @Test
+    void aRentThatIsSetUpAgainIsNotCollectedTwiceInOneMonth() throws IOException {
+        // Far from the turn of a month.
+        network.skipToNextMonth();
+        network.succeeds("mandate monthly Rent bob 300 --as alice");
+        network.succeeds("mandate collect alice --as bob");
+        network.succeeds("key new phone");
+        network.succeeds("key rotate phone --as alice");
+
+        assertThat(network.fails("mandate monthly Rent bob 300 --as phone")).contains("already", "--from");
+        network.succeeds("mandate collect alice --as bob");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 }
