@@ -103,14 +103,14 @@ public final class RunPayer {
             long amount =
                     record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
             if ((balance -= amount) < 0) {
-                throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row);
+                throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row, record);
             }
             if ((approved -= amount) < 0) {
-                throw new RunRefusedException(Verdict.NO_MANDATE, row);
+                throw new RunRefusedException(Verdict.NO_MANDATE, row, record);
             }
         }
         if (read(new Query.OfAccount(rows.get(highest).recipient())).isEmpty()) {
-            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest);
+            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest, record);
         }
         return record;
     }
@@ -198,7 +198,7 @@ public final class RunPayer {
         RunRecord record =
                 read(new Query.OfRun(payer, run.id().name())).orElseGet(() -> RunRecord.begun(payer, run.id()));
         if (!record.id().equals(run.id())) {
-            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0);
+            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0, record);
         }
         return record;
     }

@@ -1,0 +1,64 @@
+package coop.tidewater.cli;
+
+import java.nio.file.Files;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.sheet.Sheet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a treasurer is told of a run, and what the wallet remembers of it. */
+@Timeout(300)
+class RunsTest {
+    private SmallNetwork network;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    /** The first 256 of 300 rows are paid, from elsewhere. */
+    private void payTheFirstBatch() throws IOException {
+        Path file =
+                Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n" + "1-95,3\n".repeat(300));
+        Wallet.Network known = network.wallet().network();
+        try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
+            Member alice =
+                    client.member(0, network.wallet().key("alice").secret()).join();
+            Operation batch = Sheet.ofPayments(file).asRun("May").batch(0);
+            assertThat(client.submit(alice.sign(batch)).join().outcome().succeeded())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aRunThatRanOutOfFundsSaysHowMuchOfItIsPaid() throws IOException {
+        payTheFirstBatch();
+        network.succeeds("pay carol 200 --as alice");
+
+        assertThat(network.fails("pay @wages.csv --as alice --run May")).contains("256 of 300");
+    }
+
+    @Test
+    void aMendedFileIsNotSentOnToANewNameWithoutAWordOfWhatIsPaid() throws IOException {
+        payTheFirstBatch();
+        Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n" + "1-95,3\n".repeat(299));
+
+        assertThat(network.fails("pay @wages.csv --as alice --run May")).contains("256");
+    }
+}
