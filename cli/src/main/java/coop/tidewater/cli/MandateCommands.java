@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.time.ZoneOffset;
 import java.time.Instant;
@@ -79,7 +80,20 @@ final class MandateCommands {
         Sheet sheet = Sheet.ofPayments(file);
         PaymentRun run = sheet.asRun(options.wishFor(sheet).name());
         long credits = run.rows().stream().mapToLong(Operation.Transfer::amount).reduce(0, Math::addExact);
-        voting.vote(session -> new Motion.Grant(new Mandate.ForRun(senderOf(voting, session), run.id(), credits)));
+        voting.vote(session -> {
+            session.read(new Query.OfRun(voting.ward(), run.id().name()))
+                    .value()
+                    .filter(known -> known.unpaid().isEmpty() || !known.id().equals(run.id()))
+                    .ifPresent(known -> {
+                        throw new CommandException(String.format(
+                                Locale.ROOT,
+                                "nothing was sent, because a run of that name has paid %,d of its %,d rows, and a name is paid once."
+                                        + " To approve a new run, give it a new name with --run",
+                                known.paidRows(),
+                                known.id().rows()));
+                    });
+            return new Motion.Grant(new Mandate.ForRun(senderOf(voting, session), run.id(), credits));
+        });
     }
 
     @Command(name = "cancel", description = "End a mandate. One officer is enough.")

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.RunPayer;
 import java.nio.file.Files;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.client.Patience;
@@ -60,5 +61,18 @@ class RunsTest {
         Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n" + "1-95,3\n".repeat(299));
 
         assertThat(network.fails("pay @wages.csv --as alice --run May")).contains("256");
+    }
+
+    @Test
+    void aFinishedRunIsNeitherCalledPaidAgainNorApproved() throws Exception {
+        Path file = Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n1-95,3\n");
+        Wallet.Network known = network.wallet().network();
+        try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
+            var payer = new RunPayer(client, 0, network.wallet().key("alice").secret(), Sheet.ofPayments(file).asRun("May"));
+            assertThat(payer.pay(new RunPayer.Listener() {})).isTrue();
+            assertThat(payer.pay(new RunPayer.Listener() {})).isFalse();
+        }
+        network.succeeds("access officers bob carol steward --as alice");
+        assertThat(network.fails("mandate run @wages.csv --run May --for alice --as bob")).contains("paid 1 of its 1 rows");
     }
 }

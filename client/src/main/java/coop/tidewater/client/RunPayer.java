@@ -118,17 +118,20 @@ public final class RunPayer {
     /**
      * Returns when every row is proved to be paid. After any failure it is safe to call it again.
      *
+     * @return false if the run was finished already, so that nothing new was paid
      * @throws IOException only from the listener
      * @throws RunRefusedException as {@link #check} does
      * @throws CompletionException around a {@link LedgerException}, if the nodes give no answer in time
      */
-    public void pay(Listener listener) throws IOException, InterruptedException {
-        for (RunRecord record = check(); !record.unpaid().isEmpty(); record = check()) {
+    public boolean pay(Listener listener) throws IOException, InterruptedException {
+        RunRecord before = check();
+        for (RunRecord record = before; !record.unpaid().isEmpty(); record = check()) {
             if (!sendUnpaid(record, listener)) {
                 yieldToOthers(listener);
             }
         }
         listener.progress(run.id().rows());
+        return !before.unpaid().isEmpty();
     }
 
     /** False if it had to stop early, because the ledger refused a batch or its number. */
