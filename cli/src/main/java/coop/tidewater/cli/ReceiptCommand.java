@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import java.util.List;
 import coop.tidewater.cli.sheet.ReceiptLog;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.sheet.Sheet;
@@ -38,19 +39,29 @@ final class ReceiptCommand implements Task {
     @Override
     public void perform() throws IOException {
         String name = Sheet.isNamedBy(run) ? String.valueOf(Path.of(run).getFileName()) : run;
-        RunFolder folder = RunFolder.of(online.home().wallet(), name);
+        List<RunFolder> folders = RunFolder.of(online.home().wallet(), name).namesakes();
         try (Session session = online.open()) {
             LedgerClient client = session.client();
             // Any read brings the chain of rosters, which the file includes.
             client.readNewest(new Query.OfGovernance()).join();
-            Optional<ReceiptFile> ofRow = folder.paymentAt(position).flatMap(payment -> fetch(client, payment));
-            ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folder);
+            Optional<ReceiptFile> ofRow = paymentIn(folders).flatMap(payment -> fetch(client, payment));
+            ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folders);
             file.verify(client.verifier().network());
             WholeFile.write(out, file.bytes());
             online.home()
                     .say(Words.of(file.transaction(), file.receipt()) + "\nThe receipt is verified, and saved in "
                             + out);
         }
+    }
+
+    private Optional<Payment> paymentIn(List<RunFolder> folders) throws IOException {
+        for (RunFolder folder : folders) {
+            Optional<Payment> payment = folder.paymentAt(position);
+            if (payment.isPresent()) {
+                return payment;
+            }
+        }
+        return Optional.empty();
     }
 
     private static Optional<ReceiptFile> fetch(LedgerClient client, Payment payment) {
@@ -60,14 +71,16 @@ final class ReceiptCommand implements Task {
     }
 
     /** For a payment whose own receipt the nodes no longer keep, this is its batch's, which proves it too. */
-    private ReceiptFile fromLog(LedgerClient client, RunFolder folder) throws IOException {
+    private ReceiptFile fromLog(LedgerClient client, List<RunFolder> folders) throws IOException {
         var found = new ArrayList<ReceiptLog.Entry>();
+        for (RunFolder folder : folders) {
         ReceiptLog.read(folder.receiptsFile(), entry -> {
             long place = position - entry.receipt().position();
             if (place >= 0 && place <= entry.action().operation().payments()) {
                 found.add(entry);
             }
         });
+        }
         if (found.isEmpty()) {
             throw new CommandException("the run \"" + run + "\" has no receipt for position " + position);
         }

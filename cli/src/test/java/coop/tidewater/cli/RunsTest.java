@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.client.RunPayer;
 import java.nio.file.Files;
 import coop.tidewater.protocol.action.Operation;
@@ -74,5 +77,42 @@ class RunsTest {
         }
         network.succeeds("access officers bob carol steward --as alice");
         assertThat(network.fails("mandate run @wages.csv --run May --for alice --as bob")).contains("paid 1 of its 1 rows");
+    }
+
+    @Test
+    void aPayRunDoesNotWipeOutAnEnrolmentOfTheSameName() throws IOException {
+        write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code());
+        network.succeeds("enrol @new.csv --as steward --run May");
+        Path results = RunFolder.of(network.wallet(), "May").resultsFile();
+        String accountsOfTheNewMembers = Files.readString(results);
+
+        write("wages.csv", "account,credits\n1-95,10");
+        new Terminal(network.folder).run("net", "pay @wages.csv --as steward --run May");
+
+        assertThat(results).hasContent(accountsOfTheNewMembers);
+    }
+
+    @Test
+    void anotherPayersRunDoesNotLiftTheGuardAgainstARenamedFile() throws IOException {
+        write("wages.csv", "account,credits\n1-95,10");
+        network.succeeds("pay @wages.csv --as alice");
+        write("wages-copy.csv", "account,credits\n1-95,10");
+        assertThat(network.fails("pay @wages-copy.csv --as alice")).contains("very same rows");
+
+        // The same bookkeeper pays a second co-op's wages, from a file of the same name in another folder.
+        Files.createDirectory(network.folder.resolve("other"));
+        write("other/wages.csv", "account,credits\n3-89,7");
+        network.succeeds("pay @other/wages.csv --as carol");
+
+        new Terminal(network.folder).run("net", "pay @wages-copy.csv --as alice");
+        assertThat(network.succeeds("balance bob")).contains("has 1,010 credits");
+
+        write("other/copy.csv", "account,credits\n3-89,7");
+        assertThat(network.fails("pay @other/copy.csv --as carol")).contains("very same rows");
+        assertThat(network.succeeds("receipt wages.csv 4 @row.receipt")).contains("7 credits to 3-89");
+    }
+
+    private void write(String name, String text) throws IOException {
+        Files.writeString(network.folder.resolve(name), text);
     }
 }

@@ -29,6 +29,11 @@ record RunPlan(RunSubject subject, long highestNumber, long expiryMillis) {
         return action.number() == numberOf(row) && action.expiryMillis() == expiryMillis;
     }
 
+    /** A pay run's file holds only its subject. */
+    static boolean isIn(Settings plan) {
+        return plan.optional("highest-number", Long::parseLong).isPresent();
+    }
+
     static RunPlan read(Settings plan) {
         return new RunPlan(
                 RunSubject.read(plan),
