@@ -25,6 +25,7 @@ final class KeyCommands {
     void create(@Mixin Home home, @Parameters(paramLabel = "NAME") String name) throws IOException {
         home.say("The code of " + name + ", which is no secret, is "
                 + NewKey.forEnrolment(home.wallet().newKey(name).secret()).code());
+        home.requireWritten();
     }
 
     @Command(name = "code", description = "Show a key's code, which proves that you hold it.")
@@ -42,6 +43,7 @@ final class KeyCommands {
                 ? NewKey.forEnrolment(secret)
                 : NewKey.forRotation(secret, home.wallet().account(account));
         home.say(key.code());
+        home.requireWritten();
     }
 
     @Command(name = "list", description = "List your keys: name, account, public key.")
