@@ -79,6 +79,7 @@ final class Sending {
     private void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile)
             throws IOException {
         Home home = online.home();
+        session.keepPosition();
         home.say(Words.of(transaction, receipt));
         Path file = Objects.requireNonNullElse(
                 namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));

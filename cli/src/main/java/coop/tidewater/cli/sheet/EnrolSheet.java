@@ -33,7 +33,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
             if (earlier.isPresent()) {
                 home.say("This run was begun before, and has " + results.summary() + ".");
             }
-            try (var log = new ReceiptLog(folder.receiptsFile())) {
+            try (var log = new ReceiptLog(folder.receiptsFile(), session)) {
                 new RunSender(session.client(), results, log, home::say)
                         .send(
                                 sheet.rows().size(),

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.sheet;
 
+import coop.tidewater.cli.user.Session;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coop.tidewater.protocol.action.Action;
@@ -29,10 +30,12 @@ public final class ReceiptLog implements Closeable {
     /** @param row or in a pay run, the batch */
     public record Entry(int row, Action action, Receipt receipt) {}
 
+    private final Session session;
     private final FileChannel file;
     private final Writer lines;
 
-    ReceiptLog(Path path) throws IOException {
+    ReceiptLog(Path path, Session session) throws IOException {
+        this.session = session;
         file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         lines = new BufferedWriter(Channels.newWriter(file, ISO_8859_1));
     }
@@ -61,6 +64,7 @@ public final class ReceiptLog implements Closeable {
 
     /** The line break comes first, so that it also ends a line that was torn. */
     void append(Entry entry) throws IOException {
+        session.keepPosition();
         var out = new Encoder().varint(entry.row());
         entry.action().encode(out);
         entry.receipt().encode(out);
