@@ -20,6 +20,8 @@ const DISCOVER_AGAIN_MILLIS = 7 * 86_400_000;
 const DISCOVER_AFTER_MILLIS = 3_000;
 const SHOW_FIRST_MILLIS = 50;
 
+const ifSoon = (work: Promise<unknown>) => Promise.race([work.catch(() => {}), pause(RECALL_WAIT_MILLIS)]);
+
 /** The network that this browser trusts, and how its nodes have been behaving. */
 export class Connection {
   readonly client: Client;
@@ -42,10 +44,12 @@ export class Connection {
     readonly nodes: readonly string[],
   ) {
     this.shelf = chosen.within(network);
-    this.client = new Client({ network, nodes, position: BigInt(this.shelf.get("position") ?? 0) });
+    const [read, receipted] = [this.#known("position"), this.#known("receipted")];
+    this.client = new Client({ network, nodes, position: read > receipted ? read : receipted });
   }
 
   static async remembered(): Promise<Connection | undefined> {
+    await ifSoon(Shelf.recover());
     const [network, nodes] = [chosen.get("network"), chosen.get("nodes")];
     if (!network || !nodes) return undefined;
     const connection = new Connection(network, nodes.split(" "));
@@ -55,11 +59,14 @@ export class Connection {
   }
 
   /** The key and the receipts stay, under their network's id. */
-  static forget(): void {
+  static async forget(): Promise<void> {
+    await ifSoon(chosen.discard("network"));
     chosen.remove("network");
   }
 
   async remember(): Promise<void> {
+    await ifSoon(Promise.all([chosen.keep("nodes", this.nodes.join(" ")), chosen.keep("network", this.network)]));
+    // Without a database, the page can still look.
     chosen.set("network", this.network);
     chosen.set("nodes", this.nodes.join(" "));
     await this.#keeping;
@@ -97,7 +104,7 @@ export class Connection {
     if (verifier.knownRosters === this.#keptRosters) return;
     this.#keptRosters = verifier.knownRosters;
     const kept = pause(SHOW_FIRST_MILLIS).then(async () => set(this.network, await verifier.learnt()));
-    await Promise.race([kept.catch(() => {}), pause(RECALL_WAIT_MILLIS)]);
+    await ifSoon(kept);
   }
 
   async read<T>(query: Query<T>): Promise<Reading<T>> {
@@ -117,14 +124,19 @@ export class Connection {
     this.trouble.value = undefined;
     const age = Date.now() - Number(readings[0]?.time);
     this.ageMillis.value = Math.abs(age) > MAX_AGE_MILLIS ? age : undefined;
-    this.keepPosition();
+    if (this.client.position > this.#known("position")) this.shelf.set("position", String(this.client.position));
     this.#keeping = this.#keeping.then(() => this.#keepRosters());
     return readings;
   }
 
-  keepPosition(): void {
+  /** For before a receipt is shown: not even after a crash does a balance go behind it. */
+  async keepPosition(): Promise<void> {
     const { position } = this.client;
-    if (position > BigInt(this.shelf.get("position") ?? 0)) this.shelf.set("position", String(position));
+    if (position > this.#known("receipted")) await ifSoon(this.shelf.keep("receipted", String(position)));
+  }
+
+  #known(position: "position" | "receipted"): bigint {
+    return BigInt(this.shelf.get(position) ?? 0);
   }
 
   note({ node, reason }: Setback): void {

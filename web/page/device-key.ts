@@ -1,6 +1,8 @@
-import { del, get, set } from "idb-keyval";
+import { createStore, del, get } from "idb-keyval";
 import { type Signer, SigningKey, toHex } from "../src/index.ts";
+import { durably } from "./durably.ts";
 
+const secrets = createStore("keyval-store", "keyval");
 const placeOf = (publicKey: Uint8Array) => `key ${toHex(publicKey)}`;
 
 /**
@@ -21,23 +23,23 @@ export class DeviceKey implements Signer {
   }
 
   static async #keep(publicKey: Uint8Array, secret: CryptoKey | Uint8Array): Promise<DeviceKey> {
-    await set(placeOf(publicKey), secret);
+    await durably(secrets, (store) => store.put(secret, placeOf(publicKey)));
     navigator.storage?.persist?.();
     return new DeviceKey(publicKey);
   }
 
   async sign(message: Uint8Array): Promise<Uint8Array> {
-    const secret = await get<CryptoKey | Uint8Array>(placeOf(this.publicKey));
+    const secret = await get<CryptoKey | Uint8Array>(placeOf(this.publicKey), secrets);
     if (!secret) throw new Error("This browser has lost its key. Remove it in Settings, and add this device again.");
     if (secret instanceof Uint8Array) return new SigningKey(secret).sign(message);
     return new Uint8Array(await crypto.subtle.sign("Ed25519", secret, Uint8Array.from(message)));
   }
 
   async isReadable(): Promise<boolean> {
-    return (await get(placeOf(this.publicKey))) instanceof Uint8Array;
+    return (await get(placeOf(this.publicKey), secrets)) instanceof Uint8Array;
   }
 
   destroy(): Promise<void> {
-    return del(placeOf(this.publicKey));
+    return del(placeOf(this.publicKey), secrets);
   }
 }

@@ -26,8 +26,8 @@ export function Settings({
     connection.keepsToList = !connection.keepsToList;
     location.reload();
   };
-  const changeNetwork = () => {
-    Connection.forget();
+  const changeNetwork = async () => {
+    await Connection.forget();
     location.reload();
   };
   return (
