@@ -91,7 +91,7 @@ function newDevice(browser: Browser, node: StandIn): Promise<BrowserContext> {
     nodes: node.url,
     [`${network}/keeps-to-list`]: "yes",
     [`${network}/member/public-key`]: toHex(KEY.publicKey),
-    [`${network}/member/account`]: "0",
+    [`${network}/member/${toHex(KEY.publicKey)}/account`]: "0",
   };
   const localStorage = Object.entries(typed).map(([name, value]) => ({ name: `commons/${name}`, value }));
   return browser.newContext({ storageState: { cookies: [], origins: [{ origin: node.url, localStorage }] } });

@@ -1,0 +1,54 @@
+/** A tab that was left open with an earlier key must spoil nothing of the key that has taken its place. */
+import { expect } from "@playwright/test";
+import { test } from "./network.ts";
+import { Person } from "./person.ts";
+
+test("a tab that was left open does not throw away a key that it has never seen", async ({ browser, network }) => {
+  // Dana first tries "Have an account already?", and leaves that tab open.
+  const dana = await Person.arrive(browser, network);
+  await dana.submit({ "Your account": "1-95" }, "Use this device");
+  await expect(dana.page.getByTestId("device")).toBeVisible();
+  const forgotten = await dana.page.context().newPage();
+  await forgotten.goto(String(network.urls[0]));
+  await expect(forgotten.getByTestId("device")).toBeVisible();
+
+  // In the other she starts again, is enrolled with a new key, and is paid.
+  dana.page.on("dialog", (dialog) => dialog.accept());
+  await dana.press("Start again");
+  await dana.press("Make my key");
+  await network.commons("enrol", await dana.page.getByTestId("enrolment-code").innerText(), "--as", "steward");
+  await network.commons("pay", await dana.page.getByTestId("account").innerText(), "500", "--as", "alice");
+  await expect(dana.balance).toHaveText("500 credits");
+
+  // She comes across the old tab, which still shows the code of the first key, and gives that up too.
+  forgotten.on("dialog", (dialog) => dialog.accept());
+  await forgotten.getByRole("button", { name: "Start again" }).click();
+  await expect(forgotten.getByTestId("device")).toBeHidden();
+  await dana.page.reload();
+  await expect(dana.balance).toHaveText("500 credits");
+});
+
+test("a statement holds no line of the account that this browser had before", async ({ browser, network }) => {
+  await network.commons("pay", "bob", "7", "--as", "carol");
+  const person = await Person.arrive(browser, network, { key: "alice" });
+  const forgotten = await person.page.context().newPage();
+  await forgotten.goto(String(network.urls[0]));
+  await expect(forgotten.getByTestId("balance")).toHaveText("1,000 credits");
+
+  person.page.on("dialog", (dialog) => dialog.accept());
+  await person.open("Settings");
+  await person.press("Remove it from this browser");
+  await expect(person.page.getByText("Your key", { exact: true })).toBeHidden();
+  await person.open("Account");
+  await person.page.getByLabel("Choose your key file").setInputFiles(network.keyFile("bob"));
+  await expect(person.statement).toHaveText([/From 2-92.*\+7/]);
+
+  await network.commons("pay", "alice", "500", "--as", "steward");
+  await forgotten.getByRole("heading", { name: "Commons Ledger" }).click();
+  await expect(forgotten.getByText("From 3-89")).toBeVisible();
+  await forgotten.close();
+  await person.page.reload();
+  await expect(person.balance).toHaveText("1,007 credits");
+
+  await expect(person.statement).toHaveText([/From 2-92.*\+7/]);
+});
