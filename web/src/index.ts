@@ -48,7 +48,7 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
-export { PaymentRun, payRun, RunRefused } from "./pay-run.ts";
+export { PaymentRun, type Progress, payRun, progressOf, RunRefused } from "./pay-run.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";

@@ -1,0 +1,93 @@
+/** What the page says of a treasury's payments is proved done, proved not done, or not known. */
+import { writeFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import { PaymentRun, queries } from "../src/index.ts";
+import { type Network, test } from "./network.ts";
+import { Person } from "./person.ts";
+import { Relay } from "./relay.ts";
+
+const balanceOf = async (network: Network, name: string) => {
+  const { client, account } = network.member(name);
+  return (await client.read(queries.account(account))).value?.balance;
+};
+
+async function submitRun(person: Person, rows: string, button: string): Promise<void> {
+  await person.page
+    .getByLabel("Its rows")
+    .setInputFiles({ name: "wages.csv", mimeType: "text/csv", buffer: Buffer.from(rows) });
+  await person.submit({ "The run's name": "Wages" }, button);
+}
+
+async function approved(network: Network, rows: string): Promise<void> {
+  const file = test.info().outputPath("wages.csv");
+  writeFileSync(file, rows);
+  await network.commons("access", "officers", "bob", "carol", "steward", "--as", "alice");
+  for (const officer of ["bob", "carol"]) {
+    await network.commons("mandate", "run", file, "--run", "Wages", "--for", "alice", "--as", officer);
+  }
+}
+
+test("a run is not said to be undone if its receipt is lost, nor to be paid if it was before", async ({
+  browser,
+  network,
+}) => {
+  const rows = "account,credits\n1-95,70\n3-89,30\n";
+  await approved(network, rows);
+  const relay = await Relay.before(network.urls[0]);
+  const treasury = await Person.arrive(browser, network, { key: "alice", nodes: [relay.url] });
+  const alert = treasury.card("Approved payments").getByRole("alert");
+
+  await test.step("the answers are lost for longer than the page waits", async () => {
+    relay.conduct = { onAction: () => false };
+    await submitRun(treasury, rows, "Send the run");
+    await expect.poll(() => balanceOf(network, "alice")).toBe(900n);
+    await treasury.page.evaluate(() => {
+      const now = performance.now.bind(performance);
+      performance.now = () => now() + 120_000;
+    });
+    await expect(alert).toContainText("some or all of it may be paid", { timeout: 120_000 });
+    await expect(alert).not.toContainText("nothing was done");
+  });
+
+  await test.step("the same file is sent again", async () => {
+    relay.conduct = {};
+    await treasury.page.reload();
+    await submitRun(treasury, rows, "Send the run");
+    await expect(alert).toContainText("Nothing new was paid");
+    await expect(treasury.page.getByText("The ledger proves")).toBeHidden();
+    await submitRun(treasury, "account,credits\n1-95,70\n", "Send the run");
+    await expect(alert).toContainText("has paid 2 of 2 rows");
+  });
+
+  const bob = await Person.arrive(browser, network, { key: "bob" });
+  await bob.open("Keys");
+  await bob.submit({ "Of which account": "0-98" }, "Show it");
+  await bob.unfold("Approve a pay run");
+  await test.step("an officer is asked to approve it again", async () => {
+    await submitRun(bob, rows, "Approve the run");
+    await expect(bob.page.getByRole("alert")).toContainText("A new run needs a new name");
+  });
+  // STEP
+  expect(await balanceOf(network, "alice")).toBe(900n);
+});
+
+test("a run that cannot go on says how much is paid, and a rent is not set up twice for one month", async ({
+  browser,
+  network,
+}) => {
+  await network.commons("mandate", "monthly", "Rent", "carol", "300", "--as", "bob");
+  await network.commons("mandate", "collect", "bob", "--as", "carol");
+  await network.commons("mandate", "cancel", "Rent", "--as", "bob");
+  const bob = await Person.arrive(browser, network, { key: "bob" });
+  await bob.unfold("Set up a monthly payment");
+  await bob.submit({ "What it is": "Rent", "Who collects it": "2-92", "Each month": "300" }, "Review it");
+  await expect(bob.page.getByRole("alert")).toContainText("in this month already");
+
+  const alice = network.member("alice");
+  await alice.act(new PaymentRun("Wages", Array(300).fill({ recipient: 1n, amount: 3n })).batch(0));
+  await alice.act({ kind: "transfer", recipient: 2n, amount: 200n });
+  await network.commons("access", "officers", "bob", "carol", "steward", "--as", "alice");
+  const treasury = await Person.arrive(browser, network, { key: "alice" });
+  await submitRun(treasury, `account,credits\n${"1-95,3\n".repeat(300)}`, "Send the run");
+  await expect(treasury.page.getByRole("alert")).toContainText("has paid 256 of 300 rows");
+});
