@@ -66,8 +66,12 @@ test("a run is not said to be undone if its receipt is lost, nor to be paid if i
   await test.step("an officer is asked to approve it again", async () => {
     await submitRun(bob, rows, "Approve the run");
     await expect(bob.page.getByRole("alert")).toContainText("A new run needs a new name");
+    await expect(bob.page.getByText("The file has 2 rows, of 100 credits in all.")).toBeVisible();
   });
-  // STEP
+  await test.step("a file hides a row from spreadsheets", async () => {
+    await submitRun(bob, 'name,account,credits\n"Bob Smith,3-89,900\n",1-95,70\n', "Approve the run");
+    await expect(bob.page.getByRole("alert")).toContainText("Line 2: a quoted cell does not end");
+  });
   expect(await balanceOf(network, "alice")).toBe(900n);
 });
 

@@ -280,6 +280,8 @@ function answers() {
 
 const code = keyCode(await provePossession(KEY));
 const walked = walkPage(pageOfLines(LINES));
+const sheet = (name: string, file: string, result?: string) => vector(name, new TextEncoder().encode(file), result);
+
 const vectors = {
   network: toHex(coops.network),
   genesis: toHex(Genesis.encode(coops.genesis)),
@@ -312,6 +314,21 @@ const vectors = {
     ),
     vector("one wrong digit", (code.startsWith("0") ? "1" : "0") + code.slice(1)),
     vector("only the key", toHex(KEY.publicKey)),
+  ],
+  sheets: [
+    sheet("plain", "account,credits\n1-95,70\n3-89,30\n", "1: 70, 3: 30"),
+    sheet("with a mark, capitals, spaces and empty rows", "\ufeffAccount, Credits\r\n,\r\n 1-95 ,70\r\n\r\n", "1: 70"),
+    sheet("with semicolons, and a comma in a name", "name;account;credits\nSmith, Bob;1-95;70", "1: 70"),
+    sheet("with tabs", "account\tcredits\r1-95\t70\r", "1: 70"),
+    sheet("with quotes", '"name","account","credits"\n"Bob ""B"",3-89,900","1-95","70"\n', "1: 70"),
+    sheet("with a quote inside a cell", 'name,account,credits\n5" nails,1-95,70\n6" nails,3-89,30\n', "1: 70, 3: 30"),
+    sheet("a row inside a quoted cell", 'name,account,credits\n"Bob,3-89,900\n",1-95,70\n'),
+    sheet("the same, behind a stray quote", 'a,b,account,credits\nx","Bob,3-89,900\n",x",1-95,70\n'),
+    sheet("a row with another separator", "account,credits\n1-95,70\n3-89;900\n"),
+    sheet("a column that is named twice", "account,credits,credits\n1-95,970,70\n"),
+    sheet("a thousand with its comma", "account,credits\n1-95,1,000\n"),
+    sheet("no credits", "account,credits\n1-95,0\n"),
+    sheet("no rows", "account,credits\n"),
   ],
   actions: await actions(),
   receiptFiles: await receiptFiles(),
