@@ -1,7 +1,7 @@
 /** What the page says of a treasury's payments is proved done, proved not done, or not known. */
 import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { PaymentRun, queries } from "../src/index.ts";
+import { feed, movementsOf, PaymentRun, payRun, queries } from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person } from "./person.ts";
 import { Relay } from "./relay.ts";
@@ -94,4 +94,21 @@ test("a run that cannot go on says how much is paid, and a rent is not set up tw
   const treasury = await Person.arrive(browser, network, { key: "alice" });
   await submitRun(treasury, `account,credits\n${"1-95,3\n".repeat(300)}`, "Send the run");
   await expect(treasury.page.getByRole("alert")).toContainText("has paid 256 of 300 rows");
+});
+
+test("the movements in a payer's feed add up to what was paid", async ({ network }) => {
+  const alice = network.member("alice");
+  const rows = [
+    { recipient: 1n, amount: 70n },
+    { recipient: 2n, amount: 30n },
+  ];
+  await payRun(alice, new PaymentRun("wages, May", rows));
+  const last = await alice.act({ kind: "transfer", recipient: 1n, amount: 1n });
+
+  let paid = 0n;
+  for await (const entry of feed(alice.client, 0n, { accounts: [alice.account] })) {
+    for (const { payer, amount } of movementsOf(entry)) if (payer === alice.account) paid += amount;
+    if (entry.receipt.inclusion.position === last.receipt.inclusion.position) break;
+  }
+  expect(paid).toBe(101n);
 });
