@@ -44,8 +44,8 @@ export class Connection {
     readonly nodes: readonly string[],
   ) {
     this.shelf = chosen.within(network);
-    const [read, receipted] = [this.#known("position"), this.#known("receipted")];
-    this.client = new Client({ network, nodes, position: read > receipted ? read : receipted });
+    const position = this.#known(this.#known("receipted") > this.#known("position") ? "receipted" : "position");
+    this.client = new Client({ network, nodes, position });
   }
 
   static async remembered(): Promise<Connection | undefined> {

@@ -10,9 +10,9 @@ import coop.tidewater.client.Reading;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
-import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,7 +52,11 @@ record LeftBehind(Home home, Session session) {
                     Operation.WithdrawApproval _,
                     Operation.Move _,
                     Operation.SetPublicAddress _ -> Effect.SETS;
-            case Operation.Enrol _, Operation.RotateKey _, Operation.Erase _, Operation.Enact _, Operation.DismissSteward _ -> Effect.LASTS;
+            case Operation.Enrol _,
+                    Operation.RotateKey _,
+                    Operation.Erase _,
+                    Operation.Enact _,
+                    Operation.DismissSteward _ -> Effect.LASTS;
             default -> Effect.ADDS;
         };
     }
@@ -80,7 +84,9 @@ record LeftBehind(Home home, Session session) {
     private boolean isClosed(Action action) {
         Reading<NumberedAccount> now = session.read(new Query.OfNumber(action.signer(), action.number()));
         return action.hasExpiredAt(now.block().timeMillis())
-                || now.value().filter(signer -> signer.use() != UsedNumbers.Use.FREE).isPresent();
+                || now.value()
+                        .filter(signer -> signer.use() != UsedNumbers.Use.FREE)
+                        .isPresent();
     }
 
     /** The action stays on disk when this throws, so a job that retries blindly is refused every time, and never pays twice. */
@@ -103,8 +109,9 @@ record LeftBehind(Home home, Session session) {
     void requireUnexpired(Action earlier) {
         session.read(new Query.OfAccount(earlier.signer()));
         if (earlier.hasExpiredAt(session.client().clock().newestBlockMillis())) {
-            throw new CommandException("nothing was signed. The earlier action has expired, and may have been done. Ask with:\n"
-                    + howToAsk(earlier) + HOW_TO_DO_AGAIN);
+            throw new CommandException(
+                    "nothing was signed. The earlier action has expired, and may have been done. Ask with:\n"
+                            + howToAsk(earlier) + HOW_TO_DO_AGAIN);
         }
     }
 

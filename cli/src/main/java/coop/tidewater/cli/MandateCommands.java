@@ -1,31 +1,31 @@
 package coop.tidewater.cli;
 
-import java.util.Locale;
-import java.util.concurrent.CompletionException;
-import java.time.ZoneOffset;
-import java.time.Instant;
-import coop.tidewater.protocol.statement.StatementLine;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.client.AccountName;
-import coop.tidewater.client.Statement;
-import coop.tidewater.client.Reading;
-import coop.tidewater.client.LedgerClock;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.LedgerClock;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.Statement;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,13 +52,15 @@ final class MandateCommands {
                 normal,
                 payee,
                 amount,
-                Mandate.Monthly.number(from == null ? thisMonthIfUnpaid(voting.ward(), normal, payee, session) : from))));
+                Mandate.Monthly.number(
+                        from == null ? thisMonthIfUnpaid(voting.ward(), normal, payee, session) : from))));
     }
 
     /** A mandate that has ended, as with a change of key, leaves no trace but its lines. A new one would collect that month again. */
     private static YearMonth thisMonthIfUnpaid(long payer, String name, long payee, Session session) {
         Reading<Account> present = session.read(new Query.OfAccount(payer));
-        YearMonth month = YearMonth.from(Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
+        YearMonth month = YearMonth.from(
+                Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
         if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
                 .entries()
                 .map(Statement.Entry::line)
@@ -123,7 +125,8 @@ final class MandateCommands {
                 hasFailed = true;
             }
         }
-        // The ledger has the last word: an action whose answer was lost may have been applied, and another may have come first.
+        // The ledger has the last word: an action whose answer was lost may have been applied, and another may have
+        // come first.
         int left = hasFailed ? duesFrom(payers, acting).payments().size() : 0;
         if (left > 0) {
             throw new CommandException(left + " of " + due.payments().size() + " payments are not proved to be made");

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import java.util.List;
 import coop.tidewater.cli.sheet.ReceiptLog;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.sheet.Sheet;
@@ -15,6 +14,7 @@ import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,12 +74,12 @@ final class ReceiptCommand implements Task {
     private ReceiptFile fromLog(LedgerClient client, List<RunFolder> folders) throws IOException {
         var found = new ArrayList<ReceiptLog.Entry>();
         for (RunFolder folder : folders) {
-        ReceiptLog.read(folder.receiptsFile(), entry -> {
-            long place = position - entry.receipt().position();
-            if (place >= 0 && place <= entry.action().operation().payments()) {
-                found.add(entry);
-            }
-        });
+            ReceiptLog.read(folder.receiptsFile(), entry -> {
+                long place = position - entry.receipt().position();
+                if (place >= 0 && place <= entry.action().operation().payments()) {
+                    found.add(entry);
+                }
+            });
         }
         if (found.isEmpty()) {
             throw new CommandException("the run \"" + run + "\" has no receipt for position " + position);

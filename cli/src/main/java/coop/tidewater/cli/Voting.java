@@ -1,12 +1,12 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.cli.user.Words;
-import java.util.concurrent.CompletionException;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -42,7 +42,8 @@ final class Voting {
                 AccessWords.linesOf(session.access(ward()))
                         .forEach(line -> acting.home().say("  " + line));
             } catch (CompletionException e) {
-                acting.home().warn("the vote is cast, but no node has shown where the account stands: " + Words.explain(e));
+                acting.home()
+                        .warn("the vote is cast, but no node has shown where the account stands: " + Words.explain(e));
             }
         }
     }

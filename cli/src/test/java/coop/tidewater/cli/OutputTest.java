@@ -1,23 +1,23 @@
 package coop.tidewater.cli;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.lang.ProcessBuilder.Redirect;
-import java.io.File;
-import java.time.ZoneOffset;
-import java.time.YearMonth;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a command writes is proved, whole and harmless, or the command fails. */
 @Timeout(300)
@@ -36,19 +36,28 @@ class OutputTest {
 
     @Test
     void aMonthThatHasNotBegunHasNoProvedBalances() throws IOException {
-            YearMonth month = YearMonth.now(ZoneOffset.UTC).plusMonths(4);
-            assertThat(new Terminal(network.folder)
-                            .run("net", "statement alice --month " + month)
-                            .output())
-                    .doesNotContain(month + "-01T00:00:00Z,opening balance");
+        YearMonth month = YearMonth.now(ZoneOffset.UTC).plusMonths(4);
+        assertThat(new Terminal(network.folder)
+                        .run("net", "statement alice --month " + month)
+                        .output())
+                .doesNotContain(month + "-01T00:00:00Z,opening balance");
     }
 
     /** In a process of its own, since the standard output keeps its errors to itself. */
     @ParameterizedTest
-    @ValueSource(strings = {"statement alice", "link invite Dana --as steward", "pay bob 1 --as alice --sign-only", "key code bob"})
+    @ValueSource(
+            strings = {
+                "statement alice",
+                "link invite Dana --as steward",
+                "pay bob 1 --as alice --sign-only",
+                "key code bob"
+            })
     @EnabledOnOs(OS.LINUX)
     void aResultThatCouldNotBeWrittenIsAFailure(String line) throws Exception {
-        Process command = network.process(line).redirectOutput(new File("/dev/full")).redirectError(Redirect.PIPE).start();
+        Process command = network.process(line)
+                .redirectOutput(new File("/dev/full"))
+                .redirectError(Redirect.PIPE)
+                .start();
         assertThat(command.getErrorStream()).asString(UTF_8).contains("could not be written");
         assertThat(command.waitFor()).isEqualTo(1);
     }

@@ -1,30 +1,17 @@
 package coop.tidewater.cli;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.Node;
-import coop.tidewater.cli.demo.DemoNetwork;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Frame;
-import coop.tidewater.protocol.api.Request;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +78,8 @@ class RepeatsTest {
     void nextMonthsRentIsCollectedThoughLastMonthsAnswerWasLost() throws IOException {
         network.succeeds("mandate monthly Rent bob 300 --as alice");
         // It asks the ledger what is still due, so it succeeds, and leaves the action behind.
-        assertThat(withoutItsReceipt("mandate collect alice --as bob").output()).contains("It may still be done", "Nothing more is due");
+        assertThat(withoutItsReceipt("mandate collect alice --as bob").output())
+                .contains("It may still be done", "Nothing more is due");
         // The landlord repeats the command, as he is told to.
         assertThat(network.succeeds("mandate collect alice --as bob")).contains("Nothing is due");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
@@ -117,7 +105,8 @@ class RepeatsTest {
     void lastMonthsPaymentNeitherPassesForThisMonthsNorIsMadeAgainUnasked() throws IOException {
         losingItsAnswer("pay bob 100 --as carol");
         try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
-            assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow())).contains(": done.");
+            assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow()))
+                    .contains(": done.");
         }
         losingItsAnswer("pay bob 100 --as alice");
         network.skipToNextMonth();

@@ -1,19 +1,19 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.cli.sheet.RunFolder;
-import coop.tidewater.client.RunPayer;
-import java.nio.file.Files;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.client.Patience;
-import coop.tidewater.client.Member;
-import coop.tidewater.client.LedgerClient;
-import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.cli.sheet.Sheet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.sheet.RunFolder;
+import coop.tidewater.cli.sheet.Sheet;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.RunPayer;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,12 +71,17 @@ class RunsTest {
         Path file = Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n1-95,3\n");
         Wallet.Network known = network.wallet().network();
         try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
-            var payer = new RunPayer(client, 0, network.wallet().key("alice").secret(), Sheet.ofPayments(file).asRun("May"));
+            var payer = new RunPayer(
+                    client,
+                    0,
+                    network.wallet().key("alice").secret(),
+                    Sheet.ofPayments(file).asRun("May"));
             assertThat(payer.pay(new RunPayer.Listener() {})).isTrue();
             assertThat(payer.pay(new RunPayer.Listener() {})).isFalse();
         }
         network.succeeds("access officers bob carol steward --as alice");
-        assertThat(network.fails("mandate run @wages.csv --run May --for alice --as bob")).contains("paid 1 of its 1 rows");
+        assertThat(network.fails("mandate run @wages.csv --run May --for alice --as bob"))
+                .contains("paid 1 of its 1 rows");
     }
 
     @Test

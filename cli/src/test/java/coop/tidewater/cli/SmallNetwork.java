@@ -1,26 +1,26 @@
 package coop.tidewater.cli;
 
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.lang.ProcessBuilder.Redirect;
-import java.util.stream.Collectors;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.api.Request;
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The network of {@code commons up} inside the test's own process, and the commands to use it. */
 final class SmallNetwork implements AutoCloseable {
@@ -78,19 +78,25 @@ final class SmallNetwork implements AutoCloseable {
         var post = HttpRequest.newBuilder(URI.create("http://" + config().api() + "/v1/batch"))
                 .header("content-type", "application/octet-stream")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body.toBytes()));
-        try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(post.build(), HttpResponse.BodyHandlers.ofByteArray()).body();
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(post.build(), HttpResponse.BodyHandlers.ofByteArray())
+                    .body();
         }
     }
 
     /** The options that have a command ask this address first, and then the real nodes. */
     String after(String address) {
-        return " --node " + address + wallet().network().nodes().stream().map(node -> " --node " + node).collect(Collectors.joining());
+        return " --node " + address
+                + wallet().network().nodes().stream()
+                        .map(node -> " --node " + node)
+                        .collect(Collectors.joining());
     }
 
     /** A command in a process of its own. */
     ProcessBuilder process(String line, String... javaOptions) {
-        var command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        var command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(List.of(javaOptions));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Commons.class.getName()));
         command.addAll(arguments(line));

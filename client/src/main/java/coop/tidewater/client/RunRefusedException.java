@@ -1,7 +1,7 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.state.RunRecord;
 
 /** It is proved that a pay run cannot go on as it is. Whatever it has paid stays paid, and the rest stays payable. */
 public final class RunRefusedException extends RuntimeException {

@@ -1,8 +1,8 @@
 package coop.tidewater.cli.sheet;
 
-import coop.tidewater.cli.user.Session;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import coop.tidewater.cli.user.Session;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
