@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.api.Request;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -38,5 +41,17 @@ class LinksTest {
                             .run("net", "link pay " + link + " 300 --as alice")
                             .output())
                     .doesNotContain("vouches for as \"Landlord\"");
+    }
+
+    @Test
+    void aNodeThatLagsDoesNotMakeALinkSeemUsed() throws Exception {
+        var asked = new Request.Read(new Query.OfAccount(1_000), 0);
+        List<byte[]> old = List.of(network.ask(new Request.Tagged(0, asked)), network.ask(new Request.Tagged(1, asked)));
+        String link = network.succeeds("link invite Dana --as steward --node " + network.config().api()).lines().toList().getLast();
+        var dana = new Terminal(network.folder);
+        try (var lagging = new FalseNode(request -> old.get((int) request.tag()))) {
+            assertThat(dana.fails("dana", "link join " + link + " dana --node " + lagging.listen())).contains("try again");
+        }
+        dana.succeeds("dana", "link join " + link + " dana --node " + network.config().api());
     }
 }

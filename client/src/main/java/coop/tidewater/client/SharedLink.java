@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -92,8 +93,9 @@ public sealed interface SharedLink {
             return client.readNewest(new Query.OfAccount(account))
                     .join()
                     .value()
-                    .filter(found -> found.extended().isEmpty() && found.key().equals(key.publicKey()))
-                    .isPresent();
+                    .map(found -> found.extended().isEmpty() && found.key().equals(key.publicKey()))
+                    .orElseThrow(() -> new LedgerException(
+                            Problem.Code.BEHIND, "the node that answered does not have the link's account yet; try again"));
         }
 
         private static Invitation decode(Decoder in) {
