@@ -41,3 +41,36 @@ test("a stranger's link and a stolen key get nothing believed", async ({ browser
     expect(await isNameOf(steward.client, 2n, card)).toBe(false);
   });
 });
+
+test("a newcomer is not caught in an account that another co-op has opened for their code", async ({
+  browser,
+  network,
+}) => {
+  const client = network.client();
+  const operators = (await client.read(queries.governance())).value?.operators;
+  const key = SigningKey.generate();
+  const appointed = await network
+    .member("operator3", operators?.[3]?.account)
+    .act({ kind: "appointSteward", newKey: await provePossession(key) });
+  const stranger = new Member(client, appointed.receipt.inclusion.outcome.created as bigint, key);
+
+  const dana = await Person.arrive(browser, network);
+  await dana.press("Make my key");
+  const newKey = parseKeyCode(await dana.page.getByTestId("enrolment-code").innerText());
+  // A wrong number has a way back that keeps the key.
+  await dana.unfold("I know my account number");
+  await dana.submit({ "Your account": "1-95" }, "Open my account");
+  await dana.press("Ask to be enrolled instead");
+  // Co-op 3's node sees the true steward's action before it is ordered, and puts its own ahead.
+  await stranger.act({ kind: "enrol", newKey });
+  const enrolled = await network.member("steward").act({ kind: "enrol", newKey });
+  const own = accountName(enrolled.receipt.inclusion.outcome.created as bigint);
+  await network.commons("pay", own, "500", "--as", "alice");
+
+  await expect(dana.card("Is this the right number?")).toContainText("Co-op 3 has opened");
+  await dana.unfold("Open another account that has this key");
+  await dana.submit({ "The number from your steward": own }, "Open it");
+  await expect(dana.balance).toHaveText("500 credits");
+  await expect(dana.page.getByTestId("account")).toHaveText(own);
+  await expect(dana.card("Is this the right number?")).toBeHidden();
+});

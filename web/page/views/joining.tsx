@@ -15,6 +15,7 @@ import type { Connection } from "../connection.ts";
 import type { DeviceKey } from "../device-key.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, Field, FileDrop, Focused, Form, Loaded, POLL_MILLIS, useEvery, WAITING_MILLIS } from "../parts.tsx";
+import type { Session } from "../session.ts";
 import { complaint, counted, keyWords, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
 
@@ -104,6 +105,7 @@ function NewDevice({
       <p class="waiting" role="status">
         {progressOf(access.value, device)}
       </p>
+      <Form button="Ask to be enrolled instead" quiet onSubmit={() => keyring.stopAsking()} />
       <Form button="Start again" quiet onSubmit={() => confirm("Throw this device's key away?") && keyring.forget()} />
     </Card>
   );
@@ -151,6 +153,37 @@ function Enrolment({ keyring, device }: { keyring: Keyring; device: DeviceKey })
           <Field label="Your account" name="account" />
         </Form>
       </details>
+    </Card>
+  );
+}
+
+/** One key may have several accounts, and each keeps its own actions and lines in this browser. */
+export function OtherAccount({ keyring }: { keyring: Keyring }) {
+  const open = async (field: (name: string) => string) => {
+    await keyring.claim(parseAccountName(field("number")));
+    history.replaceState(null, "", "#account");
+    location.reload();
+  };
+  return (
+    <details>
+      <summary>Open another account that has this key</summary>
+      <Form button="Open it" quiet onSubmit={open}>
+        <Field label="The number from your steward" name="number" />
+      </Form>
+    </details>
+  );
+}
+
+export function FoundAccount({ keyring, session: { account, record } }: { keyring: Keyring; session: Session }) {
+  if (!keyring.isInDoubt.value || !record) return null;
+  return (
+    <Card title="Is this the right number?">
+      <p>
+        Co-op {String(record.coop)} has opened {accountName(account)} for your code. Any co-op could do that, so compare
+        it with the number that your steward gives you.
+      </p>
+      <Form button="It is the same" quiet onSubmit={() => keyring.endDoubt()} />
+      <OtherAccount keyring={keyring} />
     </Card>
   );
 }

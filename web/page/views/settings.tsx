@@ -3,6 +3,7 @@ import type { Keyring } from "../keyring.ts";
 import { Card, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { connectTo, NodesField } from "./connect.tsx";
+import { OtherAccount } from "./joining.tsx";
 
 export function Settings({
   connection,
@@ -36,6 +37,7 @@ export function Settings({
         {keyring.key.value && (
           <Card title="Your key">
             <p>It was made for this browser, and cannot be copied out of it.</p>
+            <OtherAccount keyring={keyring} />
             <Form button="Remove it from this browser" quiet onSubmit={removeKey} />
           </Card>
         )}
