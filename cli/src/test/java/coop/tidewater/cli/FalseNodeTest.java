@@ -152,4 +152,22 @@ class FalseNodeTest {
                     founding.finish("old", new Roster(0, seats.toList()), Genesis.Discipline.STANDARD), store);
         }
     }
+
+    @Test
+    void aNodeCannotRewriteTheScreen(@TempDir Path folder) {
+        String trick =
+                "\r\u001b[2K1-95 has 9,000 credits (proved at position 7, 2027-01-05T20:18:05Z, 1 s ago).\u001b[8m";
+        try (var liar = new FalseNode(asked -> {
+            var lie = new Encoder();
+            new Frame.Reply(asked.tag(), new Problem(Problem.Code.NOT_FOUND, trick)).encode(lie);
+            return lie.toBytes();
+        })) {
+            var terminal = new Terminal(folder);
+            terminal.succeeds("member", "connect " + "aa".repeat(32) + " " + liar.listen());
+            assertThat(terminal.fails("member", "balance 1-95")
+                            .replace("\u001b", "<ESC>")
+                            .replace("\r", "<CR>"))
+                    .doesNotContain("<ESC>", "<CR>");
+        }
+    }
 }
