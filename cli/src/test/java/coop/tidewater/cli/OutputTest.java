@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,5 +61,13 @@ class OutputTest {
                 .start();
         assertThat(command.getErrorStream()).asString(UTF_8).contains("could not be written");
         assertThat(command.waitFor()).isEqualTo(1);
+    }
+
+    @Test
+    void noReferenceBecomesAFormulaInSuchASpreadsheet() throws IOException {
+            network.succeeds("pay alice 1 --as bob --reference thanks;=cmd|'/Ccalc'!A0;");
+
+            assertThat(network.succeeds("statement alice").lines().flatMap(line -> Stream.of(line.split(";"))))
+                    .noneMatch(cell -> cell.startsWith("="));
     }
 }
