@@ -1,0 +1,90 @@
+package coop.tidewater.cli;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.Locale;
+import java.util.List;
+import java.util.Base64;
+import java.util.ArrayList;
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.nio.file.Files;
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node that is asked first must neither end a client, nor keep it from the honest ones. */
+@Timeout(300)
+class HostileNodeTest {
+    private static final int PING_BYTES = 16 << 20;
+
+    private static SmallNetwork network;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        network.close();
+    }
+
+    @Test
+    void anArchiveOutlivesANodeThatPingsAndNeverReads() throws Exception {
+        try (var liar = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String line = "archive --listen " + Terminal.freePorts(1).api().getFirst() + network.after("127.0.0.1:" + liar.getLocalPort());
+            Process archive = network.process(line, "-Xmx256m", "-XX:+ExitOnOutOfMemoryError").start();
+            try {
+                ping(liar);
+                assertThat(archive.waitFor(1, TimeUnit.SECONDS)).as("the archive has ended").isFalse();
+            } finally {
+                archive.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static void ping(ServerSocket server) {
+        try (Socket client = server.accept()) {
+            var request = new BufferedReader(new InputStreamReader(client.getInputStream(), US_ASCII));
+            String key = request.lines()
+                    .filter(header -> header.toLowerCase(Locale.ROOT).startsWith("sec-websocket-key:"))
+                    .findFirst()
+                    .orElseThrow()
+                    .split(": ", 2)[1];
+            byte[] accept = MessageDigest.getInstance("SHA-1")
+                    .digest((key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(US_ASCII));
+            client.getOutputStream()
+                    .write(("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                                    + "Sec-WebSocket-Accept: "
+                                    + Base64.getEncoder().encodeToString(accept) + "\r\n\r\n")
+                            .getBytes(US_ASCII));
+            var pings = new byte[1 << 16];
+            for (int at = 0; at < pings.length; at += 2) {
+                pings[at] = (byte) 0x89;
+            }
+            for (int sent = 0; sent < PING_BYTES; sent += pings.length) {
+                client.getOutputStream().write(pings);
+            }
+            // The client hangs up when it comes to this, or ends before it does.
+            client.getOutputStream().write(new byte[] {(byte) 0x82, 1, 99});
+            while (true) {
+                client.getOutputStream().write(pings);
+            }
+        } catch (IOException | NoSuchAlgorithmException hungUp) {
+            // As the client should.
+        }
+    }
+}
