@@ -1,5 +1,14 @@
 package coop.tidewater.cli;
 
+import java.util.concurrent.CompletableFuture;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.cli.user.Wallet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.TimeUnit;
 import java.util.Locale;
@@ -28,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One node that is asked first must neither end a client, nor keep it from the honest ones. */
 @Timeout(300)
 class HostileNodeTest {
+    private static final int FALSE_HEADERS = 100_000;
     private static final int PING_BYTES = 16 << 20;
 
     private static SmallNetwork network;
@@ -85,6 +95,43 @@ class HostileNodeTest {
             }
         } catch (IOException | NoSuchAlgorithmException hungUp) {
             // As the client should.
+        }
+    }
+
+    @Test
+    void falseHeadersDoNotHoldUpTheCommand() {
+        network.succeeds("pay carol 25 --as steward");
+        byte[] flood = falseHeaders(network.wallet().network());
+        try (var liar = new FalseNode(_ -> flood)) {
+            var command = CompletableFuture.supplyAsync(() -> network.succeeds("balance carol" + network.after(liar.listen())));
+            assertThat(command).succeedsWithin(60, TimeUnit.SECONDS).asString().contains("has 1,025 credits");
+        }
+    }
+
+    /** A true certificate under a header that it does not sign, again and again: about 25 MB. */
+    private static byte[] falseHeaders(Wallet.Network network) {
+        try (var client = LedgerClient.of(network.id(), network.nodes(), Patience.STANDARD)) {
+            Anchor real = client.answer(new Query.OfAccount(1)).join().anchor();
+            BlockHeader h = real.header();
+            var forged = new BlockHeader(
+                    h.height() + 1,
+                    h.epoch(),
+                    h.round(),
+                    h.position(),
+                    h.actionCount(),
+                    h.timeMillis(),
+                    h.previous(),
+                    h.actionsRoot(),
+                    h.bodyHash(),
+                    h.stateRoot(),
+                    h.eventsHash(),
+                    h.nextRoster());
+            var frames = new Encoder();
+            new Frame.Founding(client.verifier().genesis().orElseThrow()).encode(frames);
+            for (int i = 0; i < FALSE_HEADERS; i++) {
+                new Frame.At(new Anchor(forged, real.certificate())).encode(frames);
+            }
+            return frames.toBytes();
         }
     }
 }
