@@ -118,7 +118,7 @@ const publicAddress = where(
 const plainMotion = where(Motion, ({ kind }) => kind !== "keepOnly", "a vote for a key must prove possession of it");
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
 
-export const Rows = list(record({ recipient: varint, amount }));
+export const Rows = list(record({ recipient: varint, amount }), BATCH_ROWS);
 export type Row = Decoded<typeof Rows>[number];
 
 const AnyOperation = union({

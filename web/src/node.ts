@@ -9,6 +9,8 @@ import { concat, Reader } from "./wire.ts";
 /** Room for the answers to the largest batch of reads. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
 const MAX_EVENT_CHARACTERS = 1 << 20;
+/** That it is taken, its block, and its reply. */
+const FRAMES_PER_REQUEST = 3;
 const [TAKEN] = Frame.encode({ kind: "taken", tag: 0n });
 
 /** A reply and the block that it claims to reflect. Neither has been checked yet. */
@@ -50,14 +52,19 @@ export class NodeLink {
     const body = await wholeBody(response, (first) => first === TAKEN && onTaken());
     const claims = new Map<bigint, LooseClaim>();
     let anchor: Anchor | undefined;
+    let framesLeft = FRAMES_PER_REQUEST * requests.length + 1;
     for (const reader = new Reader(body); reader.remaining > 0; ) {
       const frame = Frame.read(reader);
+      if (frame.kind !== "nextEpoch") prove(framesLeft-- > 0, "reply", "it sent more than was asked for");
       if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
       else if (frame.kind === "nextEpoch") await this.#learn(frame);
       else if (frame.kind === "at") anchor = frame.anchor;
       else if (frame.kind === "taken") continue;
       else if (frame.reply.kind === "problem") throw Setback.ofProblem(this.address, frame.reply);
-      else claims.set(frame.tag, { reply: frame.reply, anchor });
+      else {
+        prove(frame.tag < requests.length && !claims.has(frame.tag), "reply", "it answered what was not asked");
+        claims.set(frame.tag, { reply: frame.reply, anchor });
+      }
     }
     return requests.map((_, tag) => {
       const claim = claims.get(BigInt(tag));
