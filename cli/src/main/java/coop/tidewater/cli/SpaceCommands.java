@@ -31,7 +31,7 @@ final class SpaceCommands {
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--by-invitation", description = "Only those invited may join.") boolean closed)
             throws IOException {
-        acting.perform(new Operation.CreateSpace(intact(name), !closed));
+        acting.perform(new Operation.CreateSpace(name, !closed));
     }
 
     @Command(name = "join", description = "Join a space.")
@@ -74,7 +74,7 @@ final class SpaceCommands {
     @Command(name = "find", description = "List the largest spaces with these words in their name.")
     void find(@Mixin Online online, @Parameters(paramLabel = "WORDS") String words) throws IOException {
         try (Session session = online.open()) {
-            List<SpaceSearch.Found> found = SpaceSearch.find(session.client(), intact(words));
+            List<SpaceSearch.Found> found = SpaceSearch.find(session.client(), words);
             found.forEach(each -> online.home()
                     .say("Space %d, \"%s\". Members: %d."
                             .formatted(
@@ -106,7 +106,7 @@ final class SpaceCommands {
                     Long answered)
             throws IOException {
         acting.perform(Operation.Publish.of(
-                space, ((answered == null ? "" : ">>" + answered + "\n") + intact(text)).getBytes(UTF_8)));
+                space, ((answered == null ? "" : ">>" + answered + "\n") + text).getBytes(UTF_8)));
     }
 
     @Command(name = "erase", description = "Erase a post of your own, or any in a space that you moderate.")
@@ -154,14 +154,6 @@ final class SpaceCommands {
                 next = whole.post().previous();
             }
         }
-    }
-
-    /** Java reads arguments in the locale's encoding, and what is posted stays for good. */
-    private static String intact(String argument) {
-        if (argument.contains("\ufffd")) {
-            throw new CommandException("this locale cannot read all of that text; set LANG to C.UTF-8 or the like");
-        }
-        return argument;
     }
 
     private static String describe(WholePost whole) {

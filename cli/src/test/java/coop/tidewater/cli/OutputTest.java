@@ -70,4 +70,11 @@ class OutputTest {
             assertThat(network.succeeds("statement alice").lines().flatMap(line -> Stream.of(line.split(";"))))
                     .noneMatch(cell -> cell.startsWith("="));
     }
+
+    @Test
+    void aGarbledReferenceIsNotSigned() throws IOException {
+            assertThat(network.fails("space post 0 M\ufffd\ufffdrz --as alice")).contains("LANG");
+            assertThat(network.fails("pay bob 1 --reference M\ufffd\ufffdrz --as alice"))
+                    .contains("LANG");
+    }
 }
