@@ -59,6 +59,11 @@ export class Nodes {
   run<T>(ask: Ask<T>, trying: Trying, kind: Kind = "read"): Promise<T> {
     return new Attempts(this.links, this.#policy.begin(kind, now()), ask, trying).result();
   }
+
+  /** A read that begins at another node with each turn, and not at the one that answered last. */
+  runInTurn<T>(ask: Ask<T>, trying: Trying, turn: number): Promise<T> {
+    return new Attempts(this.links, this.#policy.begin("read", now(), turn % this.links.length), ask, trying).result();
+  }
 }
 
 /** One request, until a node proves an answer or there is no more to hope for. */

@@ -1,5 +1,21 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.Statement;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Arrays;
+import java.time.Duration;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.api.Request;
 import java.util.concurrent.CompletableFuture;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.proof.Query;
@@ -133,5 +149,41 @@ class HostileNodeTest {
             }
             return frames.toBytes();
         }
+    }
+
+    @Test
+    void aStatementComesThoughTheFirstNodeDripsIt() throws Exception {
+        Files.writeString(network.folder.resolve("rows.csv"), "account,credits\n" + "1-95,1\n".repeat(1000));
+        network.succeeds("pay @rows.csv --as alice --node " + network.config().api());
+        LinePage whole = linesOfBob();
+        var pages = new AtomicInteger();
+        try (var liar = new FalseNode(asked -> {
+            if (!(asked.request() instanceof Request.Lines lines)) {
+                return network.ask(asked);
+            }
+            pages.incrementAndGet();
+            var reply = new Encoder();
+            new Frame.Reply(asked.tag(), new Response.Lines(lastLineOf(whole, lines))).encode(reply);
+            return reply.toBytes();
+        });
+                var client = LedgerClient.of(
+                        network.wallet().network().id(),
+                        List.of(Endpoint.parse(liar.listen()), network.wallet().network().nodes().getFirst()),
+                        // So that it is never left for being slow.
+                        new Patience(Duration.ofSeconds(60), Duration.ofSeconds(120)))) {
+            assertThat(Statement.of(client, 1, Statement.Period.ALL).entries()).hasSize(1000);
+            assertThat(pages.get()).isLessThan(10);
+        }
+    }
+
+    private static LinePage linesOfBob() throws Exception {
+        byte[] frames = network.ask(new Request.Tagged(0, new Request.Lines(1, LineChain.EMPTY, 0, 1000)));
+        return ((Response.Lines) ((Frame.Reply) Frame.decode(new Decoder(frames), null)).response()).page();
+    }
+
+    private static LinePage lastLineOf(LinePage whole, Request.Lines asked) {
+        LinePage before = whole.through(asked.end().position() - 1);
+        byte[] upTo = whole.through(asked.end().position()).lines();
+        return new LinePage(before.walk(_ -> {}), Arrays.copyOfRange(upTo, before.lines().length, upTo.length));
     }
 }
