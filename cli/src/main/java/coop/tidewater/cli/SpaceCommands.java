@@ -105,8 +105,8 @@ final class SpaceCommands {
             @Option(names = "--answer", paramLabel = "POST", description = "The post that this one answers.") @Nullable
                     Long answered)
             throws IOException {
-        acting.perform(Operation.Publish.of(
-                space, ((answered == null ? "" : ">>" + answered + "\n") + text).getBytes(UTF_8)));
+        acting.perform(
+                Operation.Publish.of(space, ((answered == null ? "" : ">>" + answered + "\n") + text).getBytes(UTF_8)));
     }
 
     @Command(name = "erase", description = "Erase a post of your own, or any in a space that you moderate.")

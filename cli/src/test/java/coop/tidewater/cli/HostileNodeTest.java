@@ -1,49 +1,41 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.client.Endpoint;
-import coop.tidewater.client.Statement;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Arrays;
-import java.time.Duration;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.statement.LinePage;
-import coop.tidewater.protocol.statement.LineChain;
-import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.api.Request;
-import java.util.concurrent.CompletableFuture;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.api.Frame;
-import coop.tidewater.client.Patience;
-import coop.tidewater.client.LedgerClient;
-import coop.tidewater.cli.user.Wallet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import java.util.Locale;
-import java.util.List;
-import java.util.Base64;
-import java.util.ArrayList;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.nio.file.Files;
-import java.net.Socket;
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,11 +63,15 @@ class HostileNodeTest {
     @Test
     void anArchiveOutlivesANodeThatPingsAndNeverReads() throws Exception {
         try (var liar = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            String line = "archive --listen " + Terminal.freePorts(1).api().getFirst() + network.after("127.0.0.1:" + liar.getLocalPort());
-            Process archive = network.process(line, "-Xmx256m", "-XX:+ExitOnOutOfMemoryError").start();
+            String line = "archive --listen " + Terminal.freePorts(1).api().getFirst()
+                    + network.after("127.0.0.1:" + liar.getLocalPort());
+            Process archive = network.process(line, "-Xmx256m", "-XX:+ExitOnOutOfMemoryError")
+                    .start();
             try {
                 ping(liar);
-                assertThat(archive.waitFor(1, TimeUnit.SECONDS)).as("the archive has ended").isFalse();
+                assertThat(archive.waitFor(1, TimeUnit.SECONDS))
+                        .as("the archive has ended")
+                        .isFalse();
             } finally {
                 archive.destroyForcibly().waitFor();
             }
@@ -119,7 +115,8 @@ class HostileNodeTest {
         network.succeeds("pay carol 25 --as steward");
         byte[] flood = falseHeaders(network.wallet().network());
         try (var liar = new FalseNode(_ -> flood)) {
-            var command = CompletableFuture.supplyAsync(() -> network.succeeds("balance carol" + network.after(liar.listen())));
+            var command = CompletableFuture.supplyAsync(
+                    () -> network.succeeds("balance carol" + network.after(liar.listen())));
             assertThat(command).succeedsWithin(60, TimeUnit.SECONDS).asString().contains("has 1,025 credits");
         }
     }
@@ -158,17 +155,19 @@ class HostileNodeTest {
         LinePage whole = linesOfBob();
         var pages = new AtomicInteger();
         try (var liar = new FalseNode(asked -> {
-            if (!(asked.request() instanceof Request.Lines lines)) {
-                return network.ask(asked);
-            }
-            pages.incrementAndGet();
-            var reply = new Encoder();
-            new Frame.Reply(asked.tag(), new Response.Lines(lastLineOf(whole, lines))).encode(reply);
-            return reply.toBytes();
-        });
+                    if (!(asked.request() instanceof Request.Lines lines)) {
+                        return network.ask(asked);
+                    }
+                    pages.incrementAndGet();
+                    var reply = new Encoder();
+                    new Frame.Reply(asked.tag(), new Response.Lines(lastLineOf(whole, lines))).encode(reply);
+                    return reply.toBytes();
+                });
                 var client = LedgerClient.of(
                         network.wallet().network().id(),
-                        List.of(Endpoint.parse(liar.listen()), network.wallet().network().nodes().getFirst()),
+                        List.of(
+                                Endpoint.parse(liar.listen()),
+                                network.wallet().network().nodes().getFirst()),
                         // So that it is never left for being slow.
                         new Patience(Duration.ofSeconds(60), Duration.ofSeconds(120)))) {
             assertThat(Statement.of(client, 1, Statement.Period.ALL).entries()).hasSize(1000);

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,16 +65,16 @@ class OutputTest {
 
     @Test
     void noReferenceBecomesAFormulaInSuchASpreadsheet() throws IOException {
-            network.succeeds("pay alice 1 --as bob --reference thanks;=cmd|'/Ccalc'!A0;");
+        network.succeeds("pay alice 1 --as bob --reference thanks;=cmd|'/Ccalc'!A0;");
 
-            assertThat(network.succeeds("statement alice").lines().flatMap(line -> Stream.of(line.split(";"))))
-                    .noneMatch(cell -> cell.startsWith("="));
+        assertThat(network.succeeds("statement alice").lines().flatMap(line -> Stream.of(line.split(";"))))
+                .noneMatch(cell -> cell.startsWith("="));
     }
 
     @Test
     void aGarbledReferenceIsNotSigned() throws IOException {
-            assertThat(network.fails("space post 0 M\ufffd\ufffdrz --as alice")).contains("LANG");
-            assertThat(network.fails("pay bob 1 --reference M\ufffd\ufffdrz --as alice"))
-                    .contains("LANG");
+        assertThat(network.fails("space post 0 M\ufffd\ufffdrz --as alice")).contains("LANG");
+        assertThat(network.fails("pay bob 1 --reference M\ufffd\ufffdrz --as alice"))
+                .contains("LANG");
     }
 }

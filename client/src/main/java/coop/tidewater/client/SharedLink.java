@@ -1,9 +1,9 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
@@ -95,7 +95,8 @@ public sealed interface SharedLink {
                     .value()
                     .map(found -> found.extended().isEmpty() && found.key().equals(key.publicKey()))
                     .orElseThrow(() -> new LedgerException(
-                            Problem.Code.BEHIND, "the node that answered does not have the link's account yet; try again"));
+                            Problem.Code.BEHIND,
+                            "the node that answered does not have the link's account yet; try again"));
         }
 
         private static Invitation decode(Decoder in) {

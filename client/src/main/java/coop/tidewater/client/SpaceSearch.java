@@ -63,7 +63,12 @@ public final class SpaceSearch {
             for (int pages = 0; pages < MAX_PAGES && from >= 0; pages++) {
                 String path = "/v1/spaces?name=" + URLEncoder.encode(words, StandardCharsets.UTF_8) + "&from=" + from;
                 JsonNode page = JsonMapper.shared().readTree(get(http, node.uri(path)));
-                page.required("spaces").valueStream().limit(MAX_FOUND).mapToLong(JsonNode::asLong).filter(number -> number >= 0).forEach(numbers::add);
+                page.required("spaces")
+                        .valueStream()
+                        .limit(MAX_FOUND)
+                        .mapToLong(JsonNode::asLong)
+                        .filter(number -> number >= 0)
+                        .forEach(numbers::add);
                 from = page.path("next").asLong(-1);
             }
             return numbers;
