@@ -6,6 +6,7 @@ const DEFAULT_PATIENCE_MILLIS = 60_000;
 /** A try that is overdue stays open, but not for ever. A node answers an action within 30 s, if only to say nothing. */
 const SILENT_TRY_MILLIS = 5_000;
 const LONGEST_TRY_MILLIS = 40_000;
+const FIRST_COPY_MILLIS = 30_000;
 /** So many nodes are asked however little patience there is. */
 const LEAST_NODES_ASKED = 8;
 /** If this many have only a second best to offer, one of them is very likely honest. */
@@ -76,6 +77,8 @@ class Attempts<T> {
   readonly #overQuota = new Set<number>();
   readonly #deadline: number;
   #searchUntil = Infinity;
+  /** A busy node refuses repeats, so an action always gets another first copy once this has failed, or is too old. */
+  #firstCopy: { readonly node: number; readonly sent: number } | undefined;
   #secondBest: SecondBest | undefined;
   #last: Setback | undefined;
   #won: { readonly value: T } | undefined;
@@ -138,7 +141,8 @@ class Attempts<T> {
     const endAfter = (millis: number) =>
       setTimeout(() => attempt.limit.abort(new DOMException(`nothing within ${millis} ms`, "TimeoutError")), millis);
     const [silent, longest] = [endAfter(SILENT_TRY_MILLIS * (1 + this.#asked.size)), endAfter(LONGEST_TRY_MILLIS)];
-    const isRepeat = this.#asked.size > 0;
+    const isRepeat = this.#firstCopy !== undefined && now() - this.#firstCopy.sent < FIRST_COPY_MILLIS;
+    if (!isRepeat) this.#firstCopy = { node, sent: now() };
     const onTaken = () => {
       clearTimeout(silent);
       this.failover.acknowledged(node, now());
@@ -160,6 +164,7 @@ class Attempts<T> {
   }
 
   #failed(node: number, setback: Setback): void {
+    if (this.#firstCopy?.node === node) this.#firstCopy = undefined;
     this.failover.failed(node, setback.retryAfterMillis, now());
     if (setback instanceof SecondBest) {
       // A node that turned an action away before may have its receipt by now.

@@ -8,6 +8,7 @@ import { after, afterEach, mock, test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { type Anchor, CertifiedHeader } from "../src/blocks.ts";
 import { included } from "../src/crypto.ts";
+import { Nodes } from "../src/failover.ts";
 import { ShortPath } from "../src/feed.ts";
 import { Frame, type Reply } from "../src/frames.ts";
 import {
@@ -31,6 +32,7 @@ import {
   Verifier,
   walkPage,
 } from "../src/index.ts";
+import type { NodeLink } from "../src/node.ts";
 import { concat } from "../src/wire.ts";
 import { Federation, KEY, rosterOf, SEED, TIME, tree, upTo, utf8 } from "./federation.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
@@ -95,6 +97,24 @@ test("a receipt is taken only from the node that can prove it", async () => {
     reasons,
     lies.map(() => "forged"),
   );
+});
+
+test("a copy is called a repeat only while another node may be working on the first", async () => {
+  const repeats: boolean[] = [];
+  const nodes = new Nodes(
+    [1, 2, 3].map((port) => ({ address: `127.0.0.1:${port}` }) as NodeLink),
+    50,
+  );
+  await nodes.run(
+    async (_, { isRepeat }) => {
+      repeats.push(isRepeat);
+      if (repeats.length === 1) throw new Error("unreachable");
+      if (repeats.length === 2) await new Promise(() => {});
+    },
+    {},
+    "action",
+  );
+  assert.deepEqual(repeats.slice(0, 3), [false, false, true]);
 });
 
 test("a node that begins an answer and never ends it is given up on", async () => {

@@ -43,9 +43,9 @@ final class Attempts<T> {
     private final BitSet failed = new BitSet();
     private final Map<Code, BitSet> naysayers = new EnumMap<>(Code.class);
     private final Failover failover;
+    private final FirstCopy firstCopy = new FirstCopy();
 
     private long deadlineMillis;
-    private boolean hasSent;
     private boolean mayHaveBeenTaken;
     private LedgerException telling = new LedgerException(Code.UNREACHABLE, "no node answered in time");
     private @Nullable Future<?> timer;
@@ -84,8 +84,7 @@ final class Attempts<T> {
     }
 
     private void send(int node) {
-        boolean isRepeat = hasSent;
-        hasSent = true;
+        boolean isRepeat = firstCopy.sendsRepeat(node, nowMillis());
         waitingFor.set(node);
         ask.at(nodes.get(node), isRepeat, () -> failover.acknowledged(node, nowMillis()))
                 .whenComplete((value, failure) -> {
@@ -107,6 +106,7 @@ final class Attempts<T> {
         long now = nowMillis();
         waitingFor.clear(node);
         failed.set(node);
+        firstCopy.failedAt(node);
         failover.failed(node, failure.retryAfterMillis(), now);
         mayHaveBeenTaken |= isAction && !failure.code().isRefusal();
         if (saysMore(failure, telling)) {

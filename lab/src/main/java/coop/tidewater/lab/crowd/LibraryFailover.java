@@ -1,5 +1,6 @@
 package coop.tidewater.lab.crowd;
 
+import coop.tidewater.client.FirstCopy;
 import coop.tidewater.client.failover.Failover;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -18,6 +19,7 @@ final class LibraryFailover implements Pursuit {
     private record Attempt(int node, double silenceEndSeconds) {}
 
     private final Failover failover;
+    private final FirstCopy firstCopy = new FirstCopy();
 
     /** The latest at each node, the oldest first. Asking one node again must not put off giving another up. */
     private final Queue<Attempt> attempts = new ArrayDeque<>(1);
@@ -54,12 +56,18 @@ final class LibraryFailover implements Pursuit {
     }
 
     @Override
+    public boolean sendsRepeat(int node, boolean wasSentBefore, double seconds) {
+        return firstCopy.sendsRepeat(node, millis(seconds));
+    }
+
+    @Override
     public void acknowledged(int node, double seconds) {
         failover.acknowledged(node, millis(seconds));
     }
 
     @Override
     public boolean failed(int node, long retryAfterMillis, double seconds) {
+        firstCopy.failedAt(node);
         failover.failed(node, retryAfterMillis, millis(seconds));
         return true;
     }

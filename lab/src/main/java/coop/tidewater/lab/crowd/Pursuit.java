@@ -10,6 +10,11 @@ interface Pursuit {
     /** When to poll next, unless an attempt fails first. It may be infinite. */
     double dueSeconds();
 
+    /** Whether the copy that is now sent to this node is called a repeat. */
+    default boolean sendsRepeat(int node, boolean wasSentBefore, double seconds) {
+        return wasSentBefore;
+    }
+
     default void acknowledged(int node, double seconds) {}
 
     /** Returns whether to poll now. */

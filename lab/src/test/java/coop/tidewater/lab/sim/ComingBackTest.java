@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that come back without their own disk. lab/mutants shows that the named cases fail without their defences. */
 class ComingBackTest {
@@ -167,6 +168,15 @@ class ComingBackTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of("forks_after_a_rollback")).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "known-2: it cannot know that it has been rolled back",
+            withExceptions = AssertionError.class)
+    void aRolledBackMachineSignsNoSlotTwice() {
+        assertThat(restoreInAStall(4, SimFault.LostDisk.Loss.ROLLBACK).counts().of("forks_after_a_rollback"))
+                .isZero();
     }
 
     @Test

@@ -48,17 +48,20 @@ final class ConnectionLimiter {
             oldest.leave();
         }
         if (leaving.size() > maxLeaving) {
-            // A read can be asked again at no cost. Whoever waits for a receipt is cut off only as part of a hoard.
+            // A read can be asked again at no cost. Whoever waits for a receipt is cut off only as part of a hoard,
+            // or while nothing shows that their action is no forgery.
             leaving.stream()
                     .filter(caller -> !caller.awaitsReceipt())
                     .findFirst()
                     .or(() -> oldestLeavingOfHoarderOtherThan(newcomer))
+                    .or(() -> leaving.stream()
+                            .filter(caller -> !caller.hasCheckedActions())
+                            .findFirst())
                     .orElse(newcomer)
                     .close();
         }
     }
 
-    /** Anyone can seem to wait for a receipt: a forgery looks like an action until its turn to be checked. */
     private Optional<Caller> oldestLeavingOfHoarderOtherThan(Caller newcomer) {
         Source hoarder = (staying.total() > 0 ? staying.largest() : newcomer).source();
         return hoarder.sharesPrefixWith(newcomer.source())

@@ -23,6 +23,7 @@ final class Lane {
     private final Runnable afterTurn;
     private final Queue<Ticket> queue = new ArrayDeque<>(1);
     private int turns;
+    private int inTurns;
 
     Lane(Source source, Supplier<List<FairShare>> path, Destination destination, Runnable afterTurn) {
         this.source = source;
@@ -33,6 +34,11 @@ final class Lane {
 
     int size() {
         return queue.size();
+    }
+
+    /** Those too whose turn has been asked for, and has not ended. */
+    int unserved() {
+        return queue.size() + inTurns;
     }
 
     void add(Ticket ticket) {
@@ -46,6 +52,7 @@ final class Lane {
                 turn.add(queue.remove());
             }
             turns++;
+            inTurns += turn.size();
             destination
                     .scheduler()
                     .schedule(
@@ -55,6 +62,7 @@ final class Lane {
                             () -> destination.work().applyAsLong(turn),
                             () -> {
                                 turns--;
+                                inTurns -= turn.size();
                                 afterTurn.run();
                             });
         }
