@@ -1,0 +1,87 @@
+package coop.tidewater.ledger;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A newcomer is handed a copy of founded/ by a lying founder, or over a bad line. The genesis in it is the true one. */
+class FoundingCopyTest {
+    private final Town town = new Town();
+    private final Path founded;
+    private final Path data;
+
+    FoundingCopyTest(@TempDir Path folder) {
+        founded = folder.resolve("founded");
+        data = folder.resolve("ledger");
+        Town.found(Founding.inFolder(founded, Town.FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD);
+    }
+
+    @Test
+    void aBlockThatNobodySignedOrCertifiedIsNotTakenIn() {
+        Action theft = town.unsigned(
+                1, Town.keyOf(1).publicKey(), 0, Action.NO_EXPIRY, new Operation.Transfer(2, Town.BALANCE));
+        Ledger liars = town.open();
+        liars.certify(Town.certified(town.applyUnchecked(liars, List.of(theft))));
+        Block block = liars.blocks(1, 1).getFirst();
+        var files = new FoundingFiles(founded);
+        files.write(Run.of(Table.BLOCK_HEADERS, 1, block.certified()::encode));
+        files.write(Run.of(Table.BLOCK_BODIES, 1, block.body()));
+
+        try (Ledger newcomers = Ledger.open(town.genesis, founded, data)) {
+            assertThat(Town.read(newcomers, new Query.OfAccount(1))
+                            .orElseThrow()
+                            .balance())
+                    .isEqualTo(Town.BALANCE);
+        }
+    }
+
+    /** Every node that started from that copy would give up its ledger at the first read of the post. */
+    @Test
+    void oneWrongBitInAPostIsFoundBeforeAnythingRestsOnIt() throws IOException {
+        try (Stream<Path> files = Files.list(founded)) {
+            for (Path file : files.toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                int place = new String(bytes, ISO_8859_1).indexOf("old post 7");
+                if (place >= 0) {
+                    bytes[place] ^= 1;
+                    Files.write(file, bytes);
+                }
+            }
+        }
+        assertIsRefused();
+    }
+
+    @Test
+    void soIsAFalseTextWithAGoodChecksumThoughTheFirstStartWasCutShort() {
+        new FoundingFiles(founded).write(Run.of(Table.POST_BODIES, 7, Town.oldBody(8)));
+        try (RocksStore store = RocksStore.open(data)) {
+            store.foundFrom(new FoundingFiles(founded));
+        }
+        assertIsRefused();
+    }
+
+    private void assertIsRefused() {
+        assertThatThrownBy(() -> Ledger.open(town.genesis, founded, data).close())
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        refusal -> assertThat(refusal.isDamage()).isTrue());
+    }
+}
