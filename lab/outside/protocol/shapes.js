@@ -213,7 +213,7 @@ const reply = (r) =>
     5: () => ({ kind: 'blocks', blocks: r.list(() => ({ ...certified(r), body: r.bytes() })) }),
     6: () => ({
       kind: 'status', network: r.hex(), nodeId: r.varint(), phase: PHASES[r.varint()], reason: r.text(), peers: r.varint(),
-      round: r.varint(), eventsHeld: r.varint(), newestVersion: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
+      signers: r.varint(), round: r.varint(), eventsHeld: r.varint(), newestVersion: r.varint(), epoch: r.varint(), height: r.varint(), position: r.varint(), pendingActions: r.varint(),
     }),
     20: () => ({ kind: 'lines', before: lineChain(r), lines: r.bytes() }),
     21: () => ({ kind: 'entry', action: r.bytes(), ...inclusion(r) }),

@@ -1,10 +1,12 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
+import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
@@ -96,6 +98,25 @@ class FoundingTest {
         assertThat(running.getLast().status().isServing()).isFalse();
     }
 
+    /** The two are linked, and cannot sign. */
+    @Test
+    void theDoctorDoesNotCountOnNodesThatHaveLostTheirDisks() throws Exception {
+        for (int id = 0; id < 4; id++) {
+            terminal.succeeds("coop" + id, found(id));
+            if (id >= 2) {
+                Folders.delete(node(id).data());
+                Files.delete(node(id).lastSigned().file());
+            }
+            start(id);
+        }
+        while (running.getFirst().status().peers() < 3) {
+            Thread.sleep(100);
+        }
+
+        assertThat(terminal.fails("coop0", "doctor " + node(0).configFile()))
+                .contains("linked to 3", "too few to order anything");
+    }
+
     @Test
     void nothingIsFoundedOnAKeyThatNobodyIsProvedToHold() throws IOException {
         String unproved = new NewKey(
@@ -116,6 +137,29 @@ class FoundingTest {
         terminal.succeeds("usurper", "coop init --share @shared --id 3 --address none");
         assertThat(terminal.fails("coop3", found(3))).contains("your descriptor is not among");
         terminal.succeeds("coop0", found(0));
+    }
+
+    /** A spreadsheet's plain "CSV" on Windows is not UTF-8. */
+    @Test
+    void aTextThatIsNotUtf8IsRefused() throws IOException {
+        shareAdasSpace();
+        Files.writeString(folder.resolve("shared/posts.csv"), "space,member,text\nBoard,Ada,Küche: 40 £\n", ISO_8859_1);
+
+        assertThat(terminal.fails("coop0", found(0))).contains("posts.csv", "line 2: it is not UTF-8");
+    }
+
+    @Test
+    void noSpaceIsFoundedWithoutItsAdmin() throws IOException {
+        shareAdasSpace();
+        share("roles.csv", "space,member,role\nBoard,Ada,member\n");
+
+        assertThat(terminal.fails("coop0", found(0)))
+                .contains("roles.csv", "line 2: spaces.csv makes that member the admin");
+    }
+
+    private void shareAdasSpace() throws IOException {
+        share("members.csv", MEMBERS + "Ada,0," + ada + ",5,no\n");
+        share("spaces.csv", "space,open,admin\nBoard,no,Ada\n");
     }
 
     private String found(int id) {

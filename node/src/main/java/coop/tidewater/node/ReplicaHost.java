@@ -30,6 +30,7 @@ record ReplicaHost(
                 halt.isPresent() ? Phase.HALTED : loop.phase(),
                 halt.or(() -> waitingFor.map("waiting for "::concat)).orElse(""),
                 progress.map(Progress::peersConnected).orElse(0),
+                progress.map(Progress::signers).orElse(0),
                 progress.map(Progress::round).orElse(0L),
                 progress.map(Progress::eventsHeld).orElse(0));
     }

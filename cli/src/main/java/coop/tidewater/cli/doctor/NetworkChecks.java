@@ -17,6 +17,7 @@ import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -28,10 +29,10 @@ import java.util.stream.Gatherers;
  * What the doctor learns from other machines.
  *
  * @param newest empty if no node answered
- * @param linked how many peers the node says that it has, if it is running
+ * @param statuses of the nodes that answered
  */
 public record NetworkChecks(
-        NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest, Optional<Integer> linked) {
+        NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest, List<NodeStatus> statuses) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     /** The newest block is always a little old, so a clock may seem further ahead than behind. */
     private static final Duration MAX_AHEAD = Duration.ofSeconds(10);
@@ -45,7 +46,7 @@ public record NetworkChecks(
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join();
-            Optional<Integer> linked = client.nodes().stream()
+            List<NodeStatus> statuses = client.nodes().stream()
                     .map(node -> node.status()
                             .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                             .thenApply(status -> Optional.of(status.node()))
@@ -53,10 +54,8 @@ public record NetworkChecks(
                     .toList()
                     .stream()
                     .flatMap(asked -> asked.join().stream())
-                    .filter(node -> node.id() == config.id())
-                    .map(NodeStatus::peers)
-                    .findFirst();
-            return new NetworkChecks(config, genesis, newest, linked);
+                    .toList();
+            return new NetworkChecks(config, genesis, newest, statuses);
         }
     }
 
@@ -120,7 +119,7 @@ public record NetworkChecks(
                                 + " does not answer, so this node can only dial out. Open that port, or use 'commons roster move'");
     }
 
-    /** A running node's links count, since a peer that only dials out takes no call. */
+    /** An open port proves nothing: a peer may be unable to sign, and one that only dials out takes no call. So a node is asked. */
     public Finding peers() {
         Roster roster = roster();
         List<String> others = roster.seats().stream()
@@ -142,8 +141,18 @@ public record NetworkChecks(
                     .limit(MAX_NAMED_PEERS)
                     .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
         }
-        text += linked.map(count -> "; this node is linked to " + count).orElse("");
-        int spare = linked.orElse(others.size() - silent.size()) + 1 - roster.supermajority();
+        Optional<NodeStatus> asked = statuses.stream()
+                .min(Comparator.comparing((NodeStatus node) -> node.id() != config.id())
+                        .thenComparingInt(NodeStatus::signers));
+        if (asked.isEmpty()) {
+            return others.size() - silent.size() + 1 < roster.supermajority()
+                    ? Finding.fail(text + ". That is too few to order anything")
+                    : Finding.warn(text + ". No node answered, so it is not known how many can sign; try --node");
+        }
+        NodeStatus node = asked.get();
+        text += "; %s is linked to %d, and counts %d that can sign"
+                .formatted(node.id() == config.id() ? "this node" : "node " + node.id(), node.peers(), node.signers());
+        int spare = node.signers() - roster.supermajority();
         if (spare < 0) {
             return Finding.fail(text + ". That is too few to order anything");
         }

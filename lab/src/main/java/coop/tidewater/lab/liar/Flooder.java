@@ -122,6 +122,7 @@ public final class Flooder implements Middleman {
                 tips,
                 Optional.of(any(seen).signedHeader()),
                 true,
+                true,
                 0);
     }
 

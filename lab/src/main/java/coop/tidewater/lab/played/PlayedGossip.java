@@ -83,6 +83,7 @@ final class PlayedGossip {
                 graph.tipsAt(node),
                 graph.tipOf(PlayedNodes.REAL_NODE).map(Event::signedHeader),
                 false,
+                true,
                 0));
     }
 

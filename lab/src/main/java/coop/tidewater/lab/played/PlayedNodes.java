@@ -184,7 +184,7 @@ public final class PlayedNodes implements AutoCloseable {
     private final class Doorkeeper implements Host {
         @Override
         public NodeStatus status() {
-            return new NodeStatus(REAL_NODE + 1, NodeStatus.Phase.SERVING, "", nodes.size(), 0, 0);
+            return new NodeStatus(REAL_NODE + 1, NodeStatus.Phase.SERVING, "", nodes.size(), nodes.size() + 1, 0, 0);
         }
 
         @Override

@@ -125,7 +125,7 @@ class ProbeTest {
 
         @Override
         public NodeStatus status() {
-            return new NodeStatus(0, NodeStatus.Phase.SERVING, "", 0, 0, 0);
+            return new NodeStatus(0, NodeStatus.Phase.SERVING, "", 0, 1, 0, 0);
         }
 
         @Override

@@ -90,6 +90,7 @@ class LostSelfParentTest {
                                     told.tips(),
                                     told.yourNewest(),
                                     told.votesFirst(),
+                                    told.isWitness(),
                                     told.token()));
                 } else if (message instanceof Message.Share share) {
                     replica.pass(

@@ -160,6 +160,7 @@ final class Json {
                 .put("position", status.position())
                 .put("round", node.round())
                 .put("peers", node.peers())
+                .put("signers", node.signers())
                 .put("eventsHeld", node.eventsHeld())
                 .put("newestVersion", node.newestVersion())
                 .put("pendingActions", status.pendingActions());

@@ -212,7 +212,7 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     @Override
     public NodeStatus status() {
-        return new NodeStatus(0, phase, "", 3, 0, 0);
+        return new NodeStatus(0, phase, "", 3, 4, 0, 0);
     }
 
     @Override

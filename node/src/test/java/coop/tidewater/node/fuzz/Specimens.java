@@ -112,7 +112,14 @@ final class Specimens {
                                         EventRequest.exactly(event.ref()),
                                         new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
-                                0, 7, 9, Event.slotsOf(event.parents()), Optional.of(event.signedHeader()), true, 1),
+                                0,
+                                7,
+                                9,
+                                Event.slotsOf(event.parents()),
+                                Optional.of(event.signedHeader()),
+                                true,
+                                true,
+                                1),
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),
                         new Message.Inventory(0, Event.slotsOf(event.parents())),
                         new Message.Echo(1),
@@ -154,7 +161,7 @@ final class Specimens {
     }
 
     static Stream<byte[]> frames() {
-        var status = new NodeStatus(1, NodeStatus.Phase.SERVING, "reason", 3, 9, 40);
+        var status = new NodeStatus(1, NodeStatus.Phase.SERVING, "reason", 3, 4, 9, 40);
         Stream<Response> responses = Stream.concat(
                 QUERIES.stream().map(query -> new Response.Value(LEDGER.read(query))),
                 Stream.of(

@@ -9,10 +9,12 @@ import coop.tidewater.protocol.wire.Encoder;
  *
  * @param reason why it is not serving, or empty
  * @param peers how many other nodes it is connected to
+ * @param signers how many of those, and itself, could sign now: they hold a seat, know what they have signed, and are not far behind
  * @param round the highest round in its graph
  * @param newestVersion of the protocol, that its release speaks
  */
-public record NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld, int newestVersion) {
+public record NodeStatus(
+        int id, Phase phase, String reason, int peers, int signers, long round, int eventsHeld, int newestVersion) {
     private static final int MAX_REASON_BYTES = 65_536;
 
     public enum Phase {
@@ -27,8 +29,8 @@ public record NodeStatus(int id, Phase phase, String reason, int peers, long rou
     }
 
     /** Of a node that runs this build. */
-    public NodeStatus(int id, Phase phase, String reason, int peers, long round, int eventsHeld) {
-        this(id, phase, reason, peers, round, eventsHeld, Version.newest());
+    public NodeStatus(int id, Phase phase, String reason, int peers, int signers, long round, int eventsHeld) {
+        this(id, phase, reason, peers, signers, round, eventsHeld, Version.newest());
     }
 
     public boolean isServing() {
@@ -41,6 +43,7 @@ public record NodeStatus(int id, Phase phase, String reason, int peers, long rou
                 in.choice(Phase.values()),
                 in.text(MAX_REASON_BYTES),
                 in.varint(Integer.MAX_VALUE),
+                in.varint(Integer.MAX_VALUE),
                 in.varint(),
                 in.varint(Integer.MAX_VALUE),
                 in.varint(Integer.MAX_VALUE));
@@ -51,6 +54,7 @@ public record NodeStatus(int id, Phase phase, String reason, int peers, long rou
                 .choice(phase)
                 .text(reason)
                 .varint(peers)
+                .varint(signers)
                 .varint(round)
                 .varint(eventsHeld)
                 .varint(newestVersion);

@@ -7,6 +7,7 @@ import java.util.Optional;
  * Where a replica stands, for status pages and metrics.
  *
  * @param networkHeight a certified height that at least one honest peer has reached
+ * @param signers how many of this node and its peers say that they could sign the next block
  * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
  *     sign if they needed it
  * @param relays if it lags, peers that could answer its clients sooner, the nearest first
@@ -19,6 +20,7 @@ public record Progress(
         long certifiedHeight,
         long networkHeight,
         int peersConnected,
+        int signers,
         int eventsHeld,
         int eventsWaiting,
         long mempoolBytes,

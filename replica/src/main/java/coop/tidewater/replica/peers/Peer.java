@@ -37,6 +37,9 @@ public final class Peer {
 
     boolean votesFirst;
 
+    /** As of its last status on this link, it knows what it has signed. */
+    boolean isWitness;
+
     /** When the oldest status that it has not echoed was sent, or -1. */
     long unechoedMillis = -1;
 
@@ -85,9 +88,10 @@ public final class Peer {
         return epoch;
     }
 
-    public void claims(long claimedEpoch, boolean claimsToVoteFirst) {
+    public void claims(long claimedEpoch, boolean claimsToVoteFirst, boolean claimsToBeAWitness) {
         epoch = claimedEpoch;
         votesFirst = claimsToVoteFirst;
+        isWitness = claimsToBeAWitness;
     }
 
     public void pushed(long nowMillis) {

@@ -94,6 +94,7 @@ public final class Peers {
         Peer peer = get(id);
         peer.isConnected = false;
         peer.height = -1;
+        peer.isWitness = false;
         peer.unechoedMillis = -1;
         seated.remove(peer);
     }
@@ -136,9 +137,19 @@ public final class Peers {
         return seated.stream().filter(peer -> peer.epoch > roster.epoch()).count() > roster.tolerated();
     }
 
-    /** Whether those that have spoken are, with this node, a supermajority. */
+    /**
+     * Whether the witnesses that have spoken are, with this node, a supermajority. A node that has lost its disk can show that the
+     * network has come as far as its own height, but never that it has come no further.
+     */
     public boolean haveEnoughClaimedAHeight() {
-        return seated.stream().filter(peer -> peer.height >= 0).count() + 1 >= roster.supermajority();
+        return witnessesFrom(0) + 1 >= roster.supermajority();
+    }
+
+    /** How many peers know what they have signed, and claim that height at least. */
+    public int witnessesFrom(long height) {
+        return (int) seated.stream()
+                .filter(peer -> peer.isWitness && peer.height >= height)
+                .count();
     }
 
     public void sweep() {

@@ -57,7 +57,7 @@ final class MessageCodec {
                 encodeTips(status.tips(), out.varint(status.round() + 1));
                 out.flag(status.yourNewest().isPresent());
                 status.yourNewest().ifPresent(newest -> newest.encode(out));
-                out.flag(status.votesFirst()).varint(status.token());
+                out.flag(status.votesFirst()).flag(status.isWitness()).varint(status.token());
             }
             case Message.Echo echo -> out.octet(ECHO).varint(echo.token());
             case Message.ForwardBatch batch -> {
@@ -99,6 +99,7 @@ final class MessageCodec {
                         in.varint() - 1,
                         decodeTips(in),
                         in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
+                        in.flag(),
                         in.flag(),
                         in.varint());
             case ECHO -> new Message.Echo(in.varint());
