@@ -24,14 +24,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A newcomer is handed a copy of founded/ by a lying founder, or over a bad line. The genesis in it is the true one. */
 class FoundingCopyTest {
-    private final Town town = new Town();
+    /** So many that most are in parts of their file which RocksDB does not read as it takes that in. */
+    private static final int OLD_POSTS = 5_000;
+
+    private final Town town = new Town(OLD_POSTS);
     private final Path founded;
     private final Path data;
 
     FoundingCopyTest(@TempDir Path folder) {
         founded = folder.resolve("founded");
         data = folder.resolve("ledger");
-        Town.found(Founding.inFolder(founded, Town.FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD);
+        Town.found(Founding.inFolder(founded, Town.FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, OLD_POSTS);
     }
 
     @Test
@@ -59,7 +62,7 @@ class FoundingCopyTest {
         try (Stream<Path> files = Files.list(founded)) {
             for (Path file : files.toList()) {
                 byte[] bytes = Files.readAllBytes(file);
-                int place = new String(bytes, ISO_8859_1).indexOf("old post 7");
+                int place = new String(bytes, ISO_8859_1).indexOf("old post 1500");
                 if (place >= 0) {
                     bytes[place] ^= 1;
                     Files.write(file, bytes);

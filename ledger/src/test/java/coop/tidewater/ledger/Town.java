@@ -87,7 +87,7 @@ final class Town {
         return found(founding, seats, discipline, OLD_POSTS);
     }
 
-    private static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
+    static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
         try (founding) {
             founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), COOP, BALANCE));
             LongStream.range(1, MEMBERS)

@@ -27,8 +27,9 @@ class EmptiedNodesTest {
                 .during(30, 31, glanceAt(emptied))
                 .run(31);
 
+        // A run ends at once if a node forks or a receipt is contradicted. This one only never comes back.
         assertThat(result.violations()).allMatch(violation -> violation.promise() == Promise.P6);
-        assertThat(seen).hasSize(4).noneMatch(Progress::isCurrent);
+        assertThat(seen).as("%s", result.violations()).hasSize(4).noneMatch(Progress::isCurrent);
     }
 
     /** Of the two that have their disks, one is far behind, and the other does not answer. */
