@@ -49,6 +49,7 @@ final class DoctorCommand implements Task {
         check("certificate", machine::certificate);
 
         var network = NetworkChecks.ask(config, genesis, home.wallet().endpoints(addressesToAsk(config)));
+        check("node", network::node);
         check("clock", network::clock);
         check("keys", () -> machine.keys(network.roster(), network.newest().isPresent()));
         check("version", network::version);

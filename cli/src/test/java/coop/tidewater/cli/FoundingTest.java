@@ -8,17 +8,20 @@ import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
+import coop.tidewater.node.Tap;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.replica.Effects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +118,29 @@ class FoundingTest {
 
         assertThat(terminal.fails("coop0", "doctor " + node(0).configFile()))
                 .contains("linked to 3", "too few to order anything");
+    }
+
+    @Test
+    void theDoctorFailsANodeThatHasHalted() throws Exception {
+        var parts = new CompletableFuture<Tap.Parts>();
+        IntStream.range(0, 4).forEach(id -> terminal.succeeds("coop" + id, found(id)));
+        running.add(Node.start(NodeConfig.read(node(0).configFile()), false, new Tap() {
+            @Override
+            public Effects effects(Tap.Parts real) {
+                parts.complete(real);
+                return real.effects();
+            }
+        }));
+        IntStream.range(1, 4).forEach(this::start);
+        while (running.getFirst().status().signers() < 4) {
+            Thread.sleep(100);
+        }
+        parts.join().effects().halt("a write has failed");
+
+        assertThat(terminal.fails("coop0", "doctor " + node(0).configFile()))
+                .contains("it has HALTED: a write has failed")
+                .doesNotContain("can lose 1 more");
+        assertThat(running.getFirst().status().peers()).isZero();
     }
 
     @Test

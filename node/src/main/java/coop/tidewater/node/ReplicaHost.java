@@ -25,12 +25,14 @@ record ReplicaHost(
         Optional<String> waitingFor = progress.isEmpty()
                 ? Optional.of("its event log")
                 : progress.get().waitingFor();
+        // A node that halts closes its links, and its progress is the last from before.
+        Optional<Progress> linked = progress.filter(_ -> halt.isEmpty());
         return new NodeStatus(
                 id,
                 halt.isPresent() ? Phase.HALTED : loop.phase(),
                 halt.or(() -> waitingFor.map("waiting for "::concat)).orElse(""),
-                progress.map(Progress::peersConnected).orElse(0),
-                progress.map(Progress::signers).orElse(0),
+                linked.map(Progress::peersConnected).orElse(0),
+                linked.map(Progress::signers).orElse(0),
                 progress.map(Progress::round).orElse(0L),
                 progress.map(Progress::eventsHeld).orElse(0));
     }

@@ -85,6 +85,20 @@ public record NetworkChecks(
                 : Finding.ok(text);
     }
 
+    public Finding node() {
+        NodeStatus own = statuses.stream()
+                .filter(node -> node.id() == config.id())
+                .findFirst()
+                .orElse(null);
+        if (own == null) {
+            return Finding.warn("it does not answer");
+        }
+        if (own.phase() == NodeStatus.Phase.HALTED) {
+            return Finding.fail("it has HALTED: " + own.reason());
+        }
+        return own.isServing() ? Finding.ok("it serves") : Finding.warn("it does not serve yet: " + own.reason());
+    }
+
     public Finding version() {
         int running = roster().version();
         return Version.adviceFor(running)
@@ -142,6 +156,7 @@ public record NetworkChecks(
                     .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
         }
         Optional<NodeStatus> asked = statuses.stream()
+                .filter(node -> node.phase() != NodeStatus.Phase.HALTED)
                 .min(Comparator.comparing((NodeStatus node) -> node.id() != config.id())
                         .thenComparingInt(NodeStatus::signers));
         if (asked.isEmpty()) {
