@@ -183,6 +183,20 @@ class FoundingTest {
                 .contains("roles.csv", "line 2: spaces.csv makes that member the admin");
     }
 
+    /** It would make the later rows, with their members' names, part of one post. */
+    @Test
+    void aQuoteThatIsNotClosedIsRefused() throws IOException {
+        shareAdasSpace();
+        share("posts.csv", "space,member,text\nBoard,Ada,\"One\nBoard,Ada,Two\n");
+        assertThat(terminal.fails("coop0", found(0))).contains("line 2: a quoted cell never ends");
+
+        share("posts.csv", "space,member,text\nBoard,Ada,\"One\nBoard,Ada,\"Two, and more\"\n");
+        assertThat(terminal.fails("coop0", found(0))).contains("posts.csv");
+
+        share("posts.csv", "space,member,text\nBoard,Ada,\"One,\nand two\"\r\n,,\r\n");
+        assertThat(terminal.succeeds("coop0", found(0))).contains("1 posts");
+    }
+
     private void shareAdasSpace() throws IOException {
         share("members.csv", MEMBERS + "Ada,0," + ada + ",5,no\n");
         share("spaces.csv", "space,open,admin\nBoard,no,Ada\n");
