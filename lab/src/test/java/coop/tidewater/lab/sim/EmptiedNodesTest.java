@@ -46,7 +46,7 @@ class EmptiedNodesTest {
     }
 
     private SimFault glanceAt(List<Integer> nodes) {
-        return new Cue(world -> world.machines(nodes)
+        return new Moment(world -> world.machines(nodes)
                 .forEach(machine -> seen.add(machine.progress().orElseThrow())));
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** No fault at all: it does something as it begins. */
-record Cue(Consumer<World> action) implements SimFault {
+record Moment(Consumer<World> action) implements SimFault {
     @Override
     public List<Integer> nodes() {
         return List.of();
