@@ -193,6 +193,9 @@ public final class Node implements AutoCloseable {
         metrics.watch(effects, replica.counters(), ledger);
         metrics.watch(spotChecker);
         keep(new ArchiveWatch(ledger, HttpArchive::new, new SecureRandom()).start(registry));
+        keep(new SetAsideSweeper(
+                        data, host::status, () -> ledger.certified().header().timeMillis())
+                .start());
         loop.start(replica, mesh::flush);
         stopwatch.report();
     }

@@ -13,9 +13,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
@@ -27,6 +31,8 @@ public final class DataFolder implements Closeable {
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
+    private static final String ACCOUNT = "account.txt";
+    private static final Pattern SET_ASIDE = Pattern.compile(DAMAGED_LEDGER + "|(events-damaged|evidence)-\\d+");
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -148,7 +154,7 @@ public final class DataFolder implements Closeable {
 
     /** Keeps a damaged log for inspection, under the name that is returned. */
     public Path setEventsAside() throws IOException {
-        return Files.move(events(), folder.resolve("events-damaged-" + System.currentTimeMillis()));
+        return moveAside(events(), folder.resolve("events-damaged-" + System.currentTimeMillis()));
     }
 
     public boolean hasDamagedLedger() {
@@ -158,7 +164,7 @@ public final class DataFolder implements Closeable {
     /** Keeps the ledger for inspection, in place of any that was kept before, and leaves the node without one. */
     public Path setLedgerAside() throws IOException {
         declareRestored();
-        Path aside = Files.move(ledger(), delete(folder.resolve(DAMAGED_LEDGER)));
+        Path aside = moveAside(ledger(), delete(folder.resolve(DAMAGED_LEDGER)));
         FolderDisk.syncFolder(folder);
         return aside;
     }
@@ -166,11 +172,35 @@ public final class DataFolder implements Closeable {
     /** Keeps an account of what went wrong, with the events that the node had ordered, in the folder that is returned. */
     public Path keepEvidence(String account) throws IOException {
         Path evidence = Files.createDirectories(folder.resolve("evidence-" + System.currentTimeMillis()));
-        Files.writeString(evidence.resolve("account.txt"), account + "\n", CREATE, WRITE, SYNC);
+        Files.writeString(evidence.resolve(ACCOUNT), account + "\n", CREATE, WRITE, SYNC);
         for (Path segment : filesIn(events())) {
             Files.copy(segment, evidence.resolve(segment.getFileName()));
         }
         return evidence;
+    }
+
+    private static Path moveAside(Path from, Path to) throws IOException {
+        return Files.move(Files.setLastModifiedTime(from, FileTime.from(Instant.now())), to);
+    }
+
+    /** Deletes the events and the ledger that were set aside before that time, and gives their folders, which stay as a record. */
+    public List<Path> emptySetAside(Instant before) throws IOException {
+        var emptied = new ArrayList<Path>();
+        for (Path aside : filesIn(folder)) {
+            if (SET_ASIDE.matcher(String.valueOf(aside.getFileName())).matches()
+                    && Files.getLastModifiedTime(aside).toInstant().isBefore(before)) {
+                List<Path> files = filesIn(aside).stream()
+                        .filter(file -> !file.endsWith(ACCOUNT))
+                        .toList();
+                for (Path file : files) {
+                    Files.delete(file);
+                }
+                if (!files.isEmpty()) {
+                    emptied.add(aside);
+                }
+            }
+        }
+        return emptied;
     }
 
     /** A place for an audit's own ledger, with nothing in it. */
