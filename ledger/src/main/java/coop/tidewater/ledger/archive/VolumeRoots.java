@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The tree over a full volume's pages, as far as an archive knows it. For pages that it lacks it has the roots of their subtrees, from
@@ -79,6 +80,12 @@ public final class VolumeRoots {
 
     public Hash root() {
         return node(1);
+    }
+
+    /** Whether it is the same tree, and has every page that the other has. */
+    public boolean covers(VolumeRoots other) {
+        return root().equals(other.root())
+                && LongStream.range(0, PAGES).filter(other::has).allMatch(this::has);
     }
 
     public boolean has(long page) {
