@@ -14,6 +14,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
@@ -94,10 +95,11 @@ final class FoundingCommands {
         String reachedAt = new Operation.Move(address).address();
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
+        Path file = wallet.path().resolve(DESCRIPTOR);
         if (!Files.exists(node.keyFile())) {
             require(
-                    newNodeKey || !wallet.hasKey(OPERATOR),
-                    "there is an operator's key here, but no " + node.keyFile()
+                    newNodeKey || !(wallet.hasKey(OPERATOR) || Files.exists(file)),
+                    "a node was set up here before, but there is no " + node.keyFile()
                             + ". To move or restore a node, put that file back"
                             + " and do not run this command. If it is gone for good, add --new-node-key");
             Files.createDirectories(node.path());
@@ -105,15 +107,9 @@ final class FoundingCommands {
             home.say("Made a new node key, " + node.keyFile() + ".");
         }
         NodeKeys keys = NodeKeys.read(node.keyFile());
-        Wallet.Key operator = wallet.hasKey(OPERATOR) ? wallet.key(OPERATOR) : wallet.newKey(OPERATOR);
         var seat = new Seat(
-                id,
-                keys.nodeKey().publicKey(),
-                keys.blockKey().publicKey(),
-                operator.secret().publicKey(),
-                reachedAt);
+                id, keys.nodeKey().publicKey(), keys.blockKey().publicKey(), operatorKey(home, file), reachedAt);
         var candidate = new Candidate(seat, keys.blockKey().provePossession());
-        Path file = wallet.path().resolve(DESCRIPTOR);
         HexFile.write(file, Words.of(seat), candidate::encode);
         if (shared != null) {
             Files.copy(file, Files.createDirectories(shared).resolve(id + SharedFolder.DESCRIPTOR_SUFFIX));
@@ -201,6 +197,21 @@ final class FoundingCommands {
                     genesis.hash(), List.of(Address.parse(listening.api.replace("0.0.0.0", "127.0.0.1")))));
         }
         home.say("Start your node with: commons node " + node.configFile());
+    }
+
+    /** That key is best kept on another machine, so its absence here does not mean that a new one is wanted. */
+    private static PublicKey operatorKey(Home home, Path descriptor) throws IOException {
+        Wallet wallet = home.wallet();
+        if (wallet.hasKey(OPERATOR)) {
+            return wallet.key(OPERATOR).secret().publicKey();
+        }
+        if (Files.exists(descriptor)) {
+            home.say(
+                    "The operator's key stays, though it is not here. For a new one, run 'commons key new operator', and then this again.");
+            return ownSeat(wallet).operatorKey();
+        }
+        home.say("Made a new operator's key, which is the co-op's vote. Keep it on another machine.");
+        return wallet.newKey(OPERATOR).secret().publicKey();
     }
 
     private static Seat ownSeat(Wallet wallet) throws IOException {

@@ -14,7 +14,9 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Proposal;
 import coop.tidewater.replica.Effects;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -141,6 +143,38 @@ class FoundingTest {
                 .contains("it has HALTED: a write has failed")
                 .doesNotContain("can lose 1 more");
         assertThat(running.getFirst().status().peers()).isZero();
+    }
+
+    @Test
+    void newKeysForTheNodeLeaveTheVoteWithAKeyThatIsKeptElsewhere() throws IOException {
+        Path descriptor = folder.resolve("coop1/descriptor");
+        Seat before = SharedFolder.readDescriptor(descriptor).seat();
+        Files.delete(folder.resolve("coop1/keys/operator.key"));
+        Files.delete(node(1).keyFile());
+
+        assertThat(terminal.fails("coop1", "coop init --id 1 --address none")).contains("put that file back");
+        terminal.succeeds("coop1", "coop init --id 1 --address none --new-node-key");
+
+        Seat after = SharedFolder.readDescriptor(descriptor).seat();
+        assertThat(after.nodeKey()).isNotEqualTo(before.nodeKey());
+        assertThat(after.operatorKey()).isEqualTo(before.operatorKey());
+    }
+
+    @Test
+    void aSeventeenthProposalDoesNotCloseTheFirstUnasked() throws IOException {
+        share("members.csv", MEMBERS);
+        for (int id = 0; id < 4; id++) {
+            terminal.succeeds("coop" + id, found(id));
+            start(id);
+        }
+        String asOperator = " --as operator --timeout 100";
+        for (int proposal = 0; proposal < Proposal.MAX_OPEN_PER_OPERATOR; proposal++) {
+            terminal.succeeds("coop1", "roster issue 0-98 " + (proposal + 1) + asOperator);
+        }
+
+        assertThat(terminal.fails("coop1", "roster issue 0-98 99" + asOperator)).contains("roster withdraw 0");
+        terminal.succeeds("coop1", "roster withdraw 0" + asOperator);
+        terminal.succeeds("coop1", "roster issue 0-98 99" + asOperator);
     }
 
     @Test

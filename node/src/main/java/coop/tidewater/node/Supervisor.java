@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -89,14 +90,20 @@ final class Supervisor implements AutoCloseable {
 
     /** The count of free bytes shows neither a lack of inodes nor a quota. The system's words may be in another language. */
     private boolean isForLackOfRoom(Throwable failure) {
-        List<Throwable> causes =
-                Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
-        return causes.stream()
-                        .anyMatch(cause -> NO_ROOM.matcher(String.valueOf(cause.getMessage()))
-                                .find())
-                || (causes.stream().anyMatch(cause -> cause instanceof IOException || cause instanceof StoreException)
+        return saysNoRoom(failure)
+                || (causesOf(failure).anyMatch(cause -> cause instanceof IOException || cause instanceof StoreException)
                         && !isDamage(failure)
                         && !canMakeFiles());
+    }
+
+    private static boolean saysNoRoom(Throwable failure) {
+        return causesOf(failure)
+                .anyMatch(cause ->
+                        NO_ROOM.matcher(String.valueOf(cause.getMessage())).find());
+    }
+
+    private static Stream<Throwable> causesOf(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 
     private boolean canMakeFiles() {
@@ -139,6 +146,20 @@ final class Supervisor implements AutoCloseable {
     }
 
     private Node start(boolean isRestored) {
+        while (true) {
+            try {
+                return startOnASoundLedger(isRestored);
+            } catch (SetupException e) {
+                if (!saysNoRoom(e)) {
+                    throw e;
+                }
+                LOG.log(WARNING, e.getMessage() + ". Nothing is lost, and the node starts once there is room");
+                LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+            }
+        }
+    }
+
+    private Node startOnASoundLedger(boolean isRestored) {
         try {
             return Node.start(config, isRestored, tap);
         } catch (SetupException e) {

@@ -7,6 +7,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
@@ -172,6 +173,24 @@ class RecoveryTest {
 
         failsOnce.set(true);
         await(() -> !failsOnce.get());
+
+        payThrough(2);
+    }
+
+    @Test
+    @Tag("long")
+    void soDoesOneThatFindsNoRoomAsItStarts() throws Exception {
+        var failsOnce = new AtomicBoolean(true);
+        network.start(0, 1, 3);
+        startInProcess(2, new Tap() {
+            @Override
+            public Effects effects(Parts real) {
+                if (failsOnce.getAndSet(false)) {
+                    throw SetupException.cannot("start", new IOException("No space left on device"));
+                }
+                return real.effects();
+            }
+        });
 
         payThrough(2);
     }
