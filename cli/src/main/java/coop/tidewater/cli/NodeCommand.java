@@ -12,6 +12,9 @@ final class NodeCommand implements Runnable {
     @Parameters(paramLabel = "CONFIG", description = "The node's configuration file: see docs/OPERATING.md.")
     private Path config;
 
+    // Keeps a machine that was rolled back from signing a slot twice; there is no gain to measure. It is off because
+    // the node then cannot help to end a stall. Turn it on for the first start after such a restore.
+    // Journal 102 and known-2.
     @Option(
             names = "--restored",
             description = "The whole machine, or the folder that holds the key, is from a backup."

@@ -29,6 +29,8 @@ final class Online {
             description = "When to give up (default: ${DEFAULT-VALUE}).")
     private int timeoutSeconds;
 
+    // Gives an answer while the network stands still; there is no gain to measure. It is off because an old balance
+    // looks like a present one. Turn it on in a stall, or on a device whose clock is ahead. Journal 300.
     @Option(names = "--accept-old", description = "If no node proves a current answer, show the newest, with its age.")
     private boolean acceptsOld;
 

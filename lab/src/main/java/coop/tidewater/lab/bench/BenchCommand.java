@@ -52,6 +52,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
+    // Gives waits like a real federation's; there is no gain to measure. It is off because the relay takes cores from
+    // the nodes. Turn it on for any figure that is to stand for a wide area. Journal 040.
     @Option(names = "--wan", description = "Eight sites, round trips of 20 to 160 ms, 0.1%% loss, 200 Mbit/s a node.")
     private boolean wide;
 

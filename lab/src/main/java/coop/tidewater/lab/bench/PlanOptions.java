@@ -33,6 +33,8 @@ final class PlanOptions {
     @Option(names = "--state-gb", paramLabel = "G", description = "Gigabytes of old posts, in place of the workload's.")
     private @Nullable Double stateGigabytes;
 
+    // Shows a node's heap at its worst, without the millions of actions that would lead there; there is no gain to
+    // measure. It is off because no real state begins so. Turn it on to size a heap or a budget. Journal 322.
     @Option(
             names = "--full-quotas",
             description = "Founds every co-op with its memory budget spent in the costliest way.")

@@ -39,11 +39,15 @@ final class SimOptions {
             description = "SimOptions: the time to apply one action (default: ${DEFAULT-VALUE}).")
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
+    // Shows the protocol's own wait, apart from the machines'. That gain was not measured by itself. It is off because
+    // it flatters the figures. Turn it on to find where a wait comes from. Journal 360.
     @Option(
             names = "--no-noise",
             description = "SimOptions: like machines that start at once, never pause, and agree on the time.")
     boolean isQuiet;
 
+    // Keeps an attack going for the whole run; there is no gain to measure. It is off because a real network suspends
+    // its liars. Turn it on to measure what liars cost while they stay. Journal 080.
     @Option(names = "--no-suspension", description = "SimOptions: proved liars keep their seats.")
     boolean keepsLiars;
 

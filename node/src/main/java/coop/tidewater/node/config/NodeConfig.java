@@ -66,15 +66,27 @@ public record NodeConfig(
                 settings.path("keys"),
                 settings.path("data"),
                 settings.required("api", Address::parse),
+                // TLS for clients. It hides their requests, and lets a browser keep a key that scripts cannot read.
+                // It is off because it needs a certificate, and costs 0.6 ms for each new connection. Turn it on
+                // wherever members reach the node over the internet. Journal 122 and 302.
                 tlsIn(settings),
                 settings.required("listen", Address::parse),
                 settings.optional("other-nodes", NodeConfig::urlsIn).orElse(List.of()),
                 settings.optional("dial-from", InetAddress::ofLiteral),
                 detoursIn(settings),
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
+                // "all" has this node spot a forged signature even if a third of the nodes vouch for it. It is off
+                // because it does not hold the peak: 3.96 cores and p99 2,867 ms, against 3.09 and 1,245 (journal 362).
+                // Turn it on with cores to spare, or to guard against more liars than the bound. Journal 007.
                 settings.optional("checking", NodeConfig::isShared).orElse(true),
+                // A pace of 4 ms took four nodes' p50 from 134 ms to 52, for 0.3 of a core more. It is off because a
+                // pause of a quarter of a second then leaves a node behind, and a wide area gains nothing. Set it, on
+                // all nodes alike, for a few nodes on one site with cores to spare. Journal 423.
                 settings.optional("event-millis", wholeNumber(0, 300)).orElse(0),
                 settings.optional("clock-offset-millis", Long::parseLong).orElse(0L),
+                // "all" keeps every block here, so that old receipts need no archive and an audit can run them all
+                // again. The gain in time was not measured. It is off because the disk then grows for ever, and
+                // archives keep the past anyway. Turn it on for a node that is to be audited in full. Journal 441.
                 settings.optional("history", NodeConfig::historyCalled).orElse(DEFAULT_HISTORY_BYTES),
                 settings.optional("snapshot-blocks", wholeNumber(1, 1 << 20))
                         .orElse(Cadence.STANDARD.blocksPerCheckpoint()));
