@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SetAsideSweeperTest {
-    private NodeStatus status = new NodeStatus(0, NodeStatus.Phase.SERVING, "", 3, 0, 0);
+    private NodeStatus status = new NodeStatus(0, NodeStatus.Phase.SERVING, "", 3, 4, 0, 0);
     private Instant blockTime = Instant.now();
 
     @Test
@@ -37,7 +37,7 @@ class SetAsideSweeperTest {
 
             blockTime = blockTime.plus(Duration.ofHours(1));
             NodeStatus whole = status;
-            status = new NodeStatus(0, NodeStatus.Phase.SERVING, "waiting for older posts", 3, 0, 0);
+            status = new NodeStatus(0, NodeStatus.Phase.SERVING, "waiting for older posts", 3, 4, 0, 0);
             sweeper.sweep();
             assertThat(texts).allMatch(Files::exists);
 
