@@ -1,5 +1,11 @@
 package coop.tidewater.cli;
 
+import java.util.concurrent.locks.LockSupport;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.cli.user.PendingFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.CommandException;
@@ -16,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A key whose code was shown must be the one in the folder, even if two commands make it at once. */
+/** Commands that use one folder at the same time. */
 @Timeout(120)
 class WalletTest {
     @Test
@@ -39,6 +45,29 @@ class WalletTest {
                                 .flatMap(Optional::stream))
                         .containsExactly(wallet.key(name).secret().publicKey());
             }
+        }
+    }
+
+    @Test
+    void anActionWhoseCommandIsAtWorkIsNeverTakenForOneLeftBehind(@TempDir Path folder) throws Exception {
+        var wallet = new Wallet(folder);
+        SigningKey key = SigningKey.generate();
+        var payment = new Operation.Transfer(1, 1);
+        try (var commands = Executors.newFixedThreadPool(2)) {
+            Future<?> paying = commands.submit(() -> {
+                for (int number = 0; number < 200; number++) {
+                    try (var file = PendingFile.keep(wallet, Action.sign(Hash.ZERO, 0, key, number, payment))) {
+                        LockSupport.parkNanos(number * 5_000L);
+                        file.settle();
+                    }
+                }
+                return null;
+            });
+            while (!paying.isDone()) {
+                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment)).isEmpty();
+                LockSupport.parkNanos(20_000);
+            }
+            paying.get();
         }
     }
 }
