@@ -77,4 +77,9 @@ class OutputTest {
         assertThat(network.fails("pay bob 1 --reference M\ufffd\ufffdrz --as alice"))
                 .contains("LANG");
     }
+
+    @Test
+    void aTextThatBeginsLikeAnOptionIsBadUsage() {
+        assertThat(new Terminal(network.folder).run("net", "space post 0 -have --as alice").exitCode()).isEqualTo(2);
+    }
 }
