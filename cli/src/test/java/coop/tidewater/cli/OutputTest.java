@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,5 +82,13 @@ class OutputTest {
     @Test
     void aTextThatBeginsLikeAnOptionIsBadUsage() {
         assertThat(new Terminal(network.folder).run("net", "space post 0 -have --as alice").exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void aStatementIsSavedBehindASymbolicLink() throws IOException {
+        Path books = Files.writeString(network.folder.resolve("books.csv"), "last month's");
+        Files.createSymbolicLink(network.folder.resolve("link.csv"), books);
+        network.succeeds("statement bob --out @link.csv");
+        assertThat(books).content().contains("closing balance");
     }
 }

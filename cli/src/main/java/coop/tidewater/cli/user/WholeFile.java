@@ -1,5 +1,6 @@
 package coop.tidewater.cli.user;
 
+import java.nio.file.LinkOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,7 +26,18 @@ public final class WholeFile {
         write(file, draft -> Files.write(draft, bytes));
     }
 
+    /** A symbolic link stays, and so does a device or a pipe, which can only be written as it is. */
     public static void write(Path file, Contents contents) throws IOException {
+        if (Files.isRegularFile(file)) {
+            replace(file.toRealPath(), contents);
+        } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            contents.writeTo(file);
+        } else {
+            replace(file, contents);
+        }
+    }
+
+    private static void replace(Path file, Contents contents) throws IOException {
         Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Path draft = Files.createTempFile(folder, null, null);
         try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
