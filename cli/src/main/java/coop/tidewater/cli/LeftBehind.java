@@ -23,9 +23,6 @@ import java.util.Optional;
  * always, last month's payment would pass for this month's; if never, a repeat would pay twice.
  */
 record LeftBehind(Home home, Session session) {
-    /** For so long after an action was applied, a command that asks for the same is taken for a repeat. Later it is in doubt. */
-    private static final Duration REPEATS_WITHIN = Duration.ofMinutes(30);
-
     private static final String HOW_TO_DO_AGAIN = "If you mean to do the same once more, add --again";
 
     private enum Effect {
@@ -121,6 +118,6 @@ record LeftBehind(Home home, Session session) {
 
     private boolean isRecent(long millis) {
         long now = Math.max(System.currentTimeMillis(), session.client().clock().newestBlockMillis());
-        return now - millis <= REPEATS_WITHIN.toMillis();
+        return now - millis <= PendingFile.REPEATS_WITHIN.toMillis();
     }
 }

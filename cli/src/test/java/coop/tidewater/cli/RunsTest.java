@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.sheet.RunFolder;
@@ -119,5 +122,19 @@ class RunsTest {
 
     private void write(String name, String text) throws IOException {
         Files.writeString(network.folder.resolve(name), text);
+    }
+
+    @Test
+    void aRunThatWasFinishedLongAgoUnknownToItsFolderDoesNotPassForANewOne() throws IOException {
+        write("wages.csv", "account,credits\n1-95,10");
+        network.succeeds("pay @wages.csv --as alice");
+        RunFolder folder = RunFolder.of(network.wallet(), "wages.csv");
+        // As if the command had been killed just before its end.
+        Files.delete(folder.resultsFile());
+        network.succeeds("pay @wages.csv --as alice");
+
+        Files.delete(folder.resultsFile());
+        Files.setLastModifiedTime(folder.path().resolve("plan"), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+        assertThat(network.fails("pay @wages.csv --as alice")).contains("nothing new was done");
     }
 }
