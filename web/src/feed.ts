@@ -14,6 +14,8 @@ import { decode, fromHex, record, varint } from "./wire.ts";
 /** A feed that is quiet for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
 const PAUSE_BETWEEN_FEEDS_MILLIS = 250;
+/** A node takes a request line of 4,096 bytes. */
+const MAX_FILTER_CHARACTERS = 3_900;
 
 /** An entry's path, without the hashes at its end that the entry before had too. */
 export const ShortPath = record({ outcome: Outcome, own: Path, shared: varint });
@@ -28,6 +30,9 @@ export interface Following extends Omit<Trying, "patienceMillis"> {
 export async function* feed(client: Client, after: bigint, following: Following = {}): AsyncGenerator<AnyEntry> {
   const { signal, onSetback, accounts = [], spaces = [] } = following;
   const filter = [...accounts.map((each) => `&account=${each}`), ...spaces.map((each) => `&space=${each}`)].join("");
+  if (filter.length > MAX_FILTER_CHARACTERS) {
+    throw new RangeError("a feed can follow only about 200 accounts and spaces; use several, or one without a filter");
+  }
   while (!signal?.aborted) {
     const link = client.nodes.current;
     const hangUp = new AbortController();
