@@ -112,6 +112,7 @@ final class MandateCommands {
         Dues due = duesFrom(payers, acting);
         if (due.payments().isEmpty()) {
             due.requireCurrent();
+            due.requireOfThisMonth();
             acting.home().say("Nothing is due.");
             return;
         }
@@ -131,18 +132,29 @@ final class MandateCommands {
         if (left > 0) {
             throw new CommandException(left + " of " + due.payments().size() + " payments are not proved to be made");
         }
+        due.requireOfThisMonth();
         acting.home().say(hasFailed ? "Nothing more is due." : "All that was due is paid.");
     }
 
     private record Dues(List<Operation.Collect> payments, long asOfMillis) {
         /** An old answer is good for finding what is due, but does not show that nothing is. */
         void requireCurrent() {
-            long now = System.currentTimeMillis();
-            if (now - asOfMillis > LedgerClock.MAX_AGE.toMillis()
-                    || Mandate.Monthly.monthOf(now) > Mandate.Monthly.monthOf(asOfMillis)) {
-                throw new CommandException("nothing was due at " + Words.time(asOfMillis)
-                        + ", but no node has proved what is due now. It is safe to repeat the command.");
+            if (System.currentTimeMillis() - asOfMillis > LedgerClock.MAX_AGE.toMillis()) {
+                throw unknown();
             }
+        }
+
+        /** An answer that passes for current may still be from the month before. */
+        void requireOfThisMonth() {
+            long latestMillis = Math.max(System.currentTimeMillis(), asOfMillis + LedgerClock.MAX_AGE.toMillis());
+            if (Mandate.Monthly.monthOf(latestMillis) > Mandate.Monthly.monthOf(asOfMillis)) {
+                throw unknown();
+            }
+        }
+
+        private CommandException unknown() {
+            return new CommandException("nothing is left of what was due at " + Words.time(asOfMillis)
+                    + ", but no node has proved what is due now. It is safe to repeat the command.");
         }
     }
 

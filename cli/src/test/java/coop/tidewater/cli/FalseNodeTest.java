@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import java.time.ZoneOffset;
+import java.time.YearMonth;
+import coop.tidewater.client.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
@@ -93,13 +96,8 @@ class FalseNodeTest {
         var wallet = new Wallet(folder.resolve("old"));
         Wallet.Key dana = wallet.newKey("dana");
         wallet.link(dana, 0);
-        try (Ledger ledger = foundedThreeHoursAgo(dana);
-                var replayer = new FalseNode(asked -> {
-                    var answer = ledger.read(((Request.Read) asked.request()).query());
-                    var frames = new Encoder();
-                    new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
-                    return frames.toBytes();
-                })) {
+        try (Ledger ledger = foundedAt(System.currentTimeMillis() - Duration.ofHours(3).toMillis(), dana);
+                var replayer = replaying(ledger)) {
             terminal.succeeds("old", "connect " + ledger.genesis().hash() + " " + replayer.listen());
 
             assertThat(terminal.fails("old", "balance dana"))
@@ -140,13 +138,36 @@ class FalseNodeTest {
         member.succeeds("member", "balance 1-95");
     }
 
-    private static Ledger foundedThreeHoursAgo(Wallet.Key member) {
+    @Test
+    void anAnswerFromTheLastSecondsOfAMonthDoesNotShowThatNothingIsDue(@TempDir Path folder) throws IOException {
+        var terminal = new Terminal(folder);
+        var wallet = new Wallet(folder.resolve("late"));
+        Wallet.Key dana = wallet.newKey("dana");
+        wallet.link(dana, 0);
+        long midnight = Statement.Period.of(YearMonth.now(ZoneOffset.UTC).plusMonths(1)).untilMillis();
+        try (Ledger ledger = foundedAt(midnight - 3_000, dana);
+                var replayer = replaying(ledger)) {
+            terminal.succeeds("late", "connect " + ledger.genesis().hash() + " " + replayer.listen());
+            assertThat(terminal.fails("late", "mandate collect dana --as dana")).contains("what is due now");
+        }
+    }
+
+    private static FalseNode replaying(Ledger ledger) {
+        return new FalseNode(asked -> {
+            var answer = ledger.read(((Request.Read) asked.request()).query());
+            var frames = new Encoder();
+            new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
+            return frames.toBytes();
+        });
+    }
+
+    private static Ledger foundedAt(long millis, Wallet.Key member) {
         var store = new MemoryStore();
         var seats = IntStream.range(0, 4)
                 .mapToObj(id -> NodeKeys.generate()
                         .seat(id, NodeKeys.generate().nodeKey().publicKey(), Address.loopback(id + 1)));
         try (var founding = Founding.inStore(
-                store, System.currentTimeMillis() - Duration.ofHours(3).toMillis())) {
+                store, millis)) {
             founding.addAccount(Account.member(member.secret().publicKey(), 0, 77));
             return Ledger.open(
                     founding.finish("old", new Roster(0, seats.toList()), Genesis.Discipline.STANDARD), store);
