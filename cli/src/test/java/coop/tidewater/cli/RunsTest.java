@@ -1,5 +1,9 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
 import java.time.Duration;
 import java.time.Instant;
 import java.nio.file.attribute.FileTime;
@@ -136,5 +140,30 @@ class RunsTest {
         Files.delete(folder.resultsFile());
         Files.setLastModifiedTime(folder.path().resolve("plan"), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
         assertThat(network.fails("pay @wages.csv --as alice")).contains("nothing new was done");
+    }
+
+    @Test
+    void anEnrolmentGoesOnThoughAnotherDeviceHasUsedOneOfItsNumbers() throws IOException {
+        write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code() + "\n" + NewKey.forEnrolment(SigningKey.generate()).code());
+        try (var refusing = new FalseNode(asked -> {
+            var no = new Encoder();
+            new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(no);
+            return asked.request() instanceof Request.Submit ? no.toBytes() : network.ask(asked);
+        })) {
+            network.fails("enrol @new.csv --as steward --node " + refusing.listen());
+        }
+        Wallet.Network known = network.wallet().network();
+        Wallet.Key steward = network.wallet().key("steward");
+        try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
+            Member elsewhere = client.member(steward.account().orElseThrow(), steward.secret()).join();
+            client.submit(elsewhere.sign(new Operation.Transfer(1, 1))).join();
+        }
+
+        assertThat(network.succeeds("enrol @new.csv --as steward")).contains("2 of 2 rows done");
+        RunFolder folder = RunFolder.of(network.wallet(), "new.csv");
+        String results = Files.readString(folder.resultsFile());
+        Files.delete(folder.receiptsFile());
+        assertThat(network.fails("enrol @new.csv --as steward")).contains("nothing new was done");
+        assertThat(folder.resultsFile()).hasContent(results);
     }
 }

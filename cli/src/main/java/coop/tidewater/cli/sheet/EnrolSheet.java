@@ -1,5 +1,15 @@
 package coop.tidewater.cli.sheet;
 
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.client.Fate;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
@@ -34,10 +44,20 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                 home.say("This run was begun before, and has " + results.summary() + ".");
             }
             try (var log = new ReceiptLog(folder.receiptsFile(), session)) {
-                new RunSender(session.client(), results, log, home::say)
-                        .send(
-                                sheet.rows().size(),
-                                row -> plan.sign(row, sheet.rows().get(row).operation(), key.secret()));
+                var sender = new RunSender(session.client(), results, log, home::say);
+                while (true) {
+                    RunPlan current = plan;
+                    IntFunction<Action> actionOf = row -> current.sign(row, sheet.rows().get(row).operation(), key.secret());
+                    sender.send(sheet.rows().size(), actionOf);
+                    List<Integer> displaced = lookUpUnknown(results, actionOf, log);
+                    if (displaced.isEmpty()) {
+                        break;
+                    }
+                    plan = plan.moving(displaced, session.reserveNumbers(subject.account(), key, displaced.size()));
+                    folder.begin(plan.text());
+                    finishedMillis = Optional.empty();
+                    displaced.forEach(results::reopen);
+                }
             }
             results.write(folder.resultsFile());
             String ending = results.summary() + ". Each row's result is in " + folder.resultsFile();
@@ -53,6 +73,42 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
         }
     }
 
+    /** Gives the rows that are proved not to be done, as when the steward's other device has used their numbers. */
+    private List<Integer> lookUpUnknown(RunResults results, IntFunction<Action> actionOf, ReceiptLog log) throws IOException {
+        var displaced = new ArrayList<Integer>();
+        for (int row : results.unknownRows()) {
+            Action action = actionOf.apply(row);
+            Fate fate;
+            try {
+                fate = Fate.of(session.client(), action);
+            } catch (CompletionException e) {
+                home.warn("no node shows what became of line " + sheet.rows().get(row).line() + ": " + Words.explain(e));
+                break;
+            }
+            switch (fate) {
+                case Fate.Applied(Receipt receipt) -> {
+                    log.append(new ReceiptLog.Entry(row, action, receipt));
+                    results.receipted(row, receipt);
+                }
+                case Fate.Displaced(Action rival, Receipt _) -> {
+                    // The same file is being run from another folder, which would enrol this row too.
+                    if (isOfThisSheet(rival)) {
+                        return List.of();
+                    }
+                    displaced.add(row);
+                }
+                case Fate.Lapsed _ -> displaced.add(row);
+                case Fate.Open _ -> {}
+            }
+        }
+        return displaced;
+    }
+
+    private boolean isOfThisSheet(Action action) {
+        return action.operation() instanceof Operation.Enrol(NewKey enrolled)
+                && sheet.rows().stream().anyMatch(row -> row.operation() instanceof Operation.Enrol(NewKey its) && its.key().equals(enrolled.key()));
+    }
+
     private void begin(RunFolder folder, RunSubject subject) throws IOException {
         long account = subject.account();
         folder.refuseLookalikes(subject, wish);
@@ -63,7 +119,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
         int count = sheet.rows().size();
         long highestNumber = session.reserveNumbers(account, key, count) + count - 1;
         long expiryMillis = session.client().clock().expiryAfter(RunPlan.LIFETIME);
-        folder.begin(new RunPlan(subject, highestNumber, expiryMillis).text());
+        folder.begin(new RunPlan(subject, highestNumber, expiryMillis, Map.of()).text());
     }
 
     private RunResults resultsSoFar(RunFolder folder, RunPlan plan) throws IOException {

@@ -1,5 +1,10 @@
 package coop.tidewater.cli.sheet;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.List;
+import java.util.Map;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -12,13 +17,23 @@ import java.time.Duration;
  * is sent again is the same action, and gets the same receipt.
  *
  * @param expiryMillis also makes the actions differ from those of any earlier run
+ * @param moved by row, its new number, where it is proved that the row never had the one before and never will
  */
-record RunPlan(RunSubject subject, long highestNumber, long expiryMillis) {
+record RunPlan(RunSubject subject, long highestNumber, long expiryMillis, Map<Integer, Long> moved) {
     static final Duration LIFETIME = Duration.ofDays(30);
 
     /** Downward: once the first row is applied, anything else that signs for the account starts above the whole run. */
     private long numberOf(int row) {
-        return highestNumber - row;
+        return moved.getOrDefault(row, highestNumber - row);
+    }
+
+    RunPlan moving(List<Integer> rows, long lowestNumber) {
+        var numbers = new TreeMap<>(moved);
+        long number = lowestNumber + rows.size();
+        for (int row : rows) {
+            numbers.put(row, --number);
+        }
+        return new RunPlan(subject, highestNumber, expiryMillis, numbers);
     }
 
     Action sign(int row, Operation operation, SigningKey key) {
@@ -38,11 +53,21 @@ record RunPlan(RunSubject subject, long highestNumber, long expiryMillis) {
         return new RunPlan(
                 RunSubject.read(plan),
                 plan.required("highest-number", Long::parseLong),
-                plan.required("expiry-millis", Long::parseLong));
+                plan.required("expiry-millis", Long::parseLong),
+                plan.optional("moved", RunPlan::parseMoved).orElse(Map.of()));
+    }
+
+    private static Map<Integer, Long> parseMoved(String text) {
+        return Stream.of(text.split(" "))
+                .map(pair -> pair.split(":", 2))
+                .collect(Collectors.toMap(pair -> Integer.parseInt(pair[0]), pair -> Long.parseLong(pair[1])));
     }
 
     String text() {
         return "# This is what keeps a row from being done twice. Do not delete it.\n%shighest-number = %s\nexpiry-millis = %s\n"
-                .formatted(subject.text(), highestNumber, expiryMillis);
+                .formatted(subject.text(), highestNumber, expiryMillis)
+                + (moved.isEmpty() ? "" : moved.entrySet().stream()
+                        .map(row -> row.getKey() + ":" + row.getValue())
+                        .collect(Collectors.joining(" ", "moved = ", "\n")));
     }
 }

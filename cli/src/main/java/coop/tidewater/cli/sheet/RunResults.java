@@ -1,5 +1,6 @@
 package coop.tidewater.cli.sheet;
 
+import java.util.stream.IntStream;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -57,6 +58,18 @@ final class RunResults {
     void closed(int row, Standing standing) {
         results[row] = new Closed(standing);
         answered.set(row);
+    }
+
+    /** Those whose numbers are used, by actions of which nothing is known. */
+    List<Integer> unknownRows() {
+        return IntStream.range(0, results.length)
+                .filter(row -> results[row] instanceof Closed(Standing standing) && standing != Standing.EXPIRED)
+                .boxed()
+                .toList();
+    }
+
+    void reopen(int row) {
+        answered.clear(row);
     }
 
     /** The number of rows, if there is none. */
@@ -118,7 +131,7 @@ final class RunResults {
                     case Closed(Standing standing)
                     when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
                     case Closed _ ->
-                        List.of("", "UNKNOWN: its number is used, but no node has its receipt; see the statement");
+                        List.of("", "UNKNOWN: its number is used, by this row or by another run of these rows; repeat the command, or ask the member");
                 });
         return cells;
     }
