@@ -47,13 +47,15 @@ export class Network {
     const options = ["--dir", this.folder, "--nodes", nodes, "--port", this.#port, "--days-ahead", this.#daysAhead];
     const up = spawn(COMMONS, ["up", ...options.map(String)], { stdio: ["ignore", "pipe", "inherit"] });
     this.#up = up;
+    const said = [];
     for await (const line of createInterface(up.stdout)) {
+      said.push(line);
       this.id = /^Network (\w+) is up/.exec(line)?.[1] ?? this.id;
       const [, url, processId] = /node \d+ +(\S+)\/ +process (\d+)/.exec(line) ?? [];
       if (url && this.urls.push(url)) this.#processIds.push(Number(processId));
       if (this.urls.length === nodes) return void up.stdout.resume();
     }
-    throw new Error("the network did not start");
+    throw new Error(`the network did not start:\n${said.join("\n")}`);
   }
 
   /** Stops every node, and starts them again so many days later by their clocks. Gives how far ahead those then are. */

@@ -6,6 +6,7 @@ import {
   formatLink,
   inviteMember,
   isNameOf,
+  keyCode,
   Member,
   parseKeyCode,
   provePossession,
@@ -61,6 +62,11 @@ test("a newcomer is not caught in an account that another co-op has opened for t
   await dana.unfold("I know my account number");
   await dana.submit({ "Your account": "1-95" }, "Open my account");
   await dana.press("Ask to be enrolled instead");
+  await expect(dana.page.getByTestId("enrolment-code")).toHaveText(keyCode(newKey));
+  // Nor does it keep the page from finding an account.
+  await dana.unfold("I know my account number");
+  await dana.submit({ "Your account": "1-95" }, "Open my account");
+  await expect(dana.page.getByTestId("device")).toBeVisible();
   // Co-op 3's node sees the true steward's action before it is ordered, and puts its own ahead.
   await stranger.act({ kind: "enrol", newKey });
   const enrolled = await network.member("steward").act({ kind: "enrol", newKey });

@@ -88,6 +88,8 @@ function NewDevice({
     const { value, time } = await connection.read(queries.account(account));
     access.value = value && accessOf(value, time);
     if (access.value && hasKey(access.value, device.publicKey)) await keyring.claim(account);
+    // The number may be a slip, and "Start again" would then destroy a key that a steward has enrolled.
+    else if (keyring.wasOffered) await keyring.lookForAccount(device);
   };
   useEvery(POLL_MILLIS, look, [], WAITING_MILLIS);
   return (
