@@ -15,7 +15,6 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Optional;
 
 /**

@@ -1,12 +1,10 @@
 package coop.tidewater.cli;
 
-import java.time.ZoneOffset;
-import java.time.YearMonth;
-import coop.tidewater.client.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.Statement;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
@@ -27,6 +25,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,7 +96,8 @@ class FalseNodeTest {
         var wallet = new Wallet(folder.resolve("old"));
         Wallet.Key dana = wallet.newKey("dana");
         wallet.link(dana, 0);
-        try (Ledger ledger = foundedAt(System.currentTimeMillis() - Duration.ofHours(3).toMillis(), dana);
+        try (Ledger ledger = foundedAt(
+                        System.currentTimeMillis() - Duration.ofHours(3).toMillis(), dana);
                 var replayer = replaying(ledger)) {
             terminal.succeeds("old", "connect " + ledger.genesis().hash() + " " + replayer.listen());
 
@@ -144,7 +145,8 @@ class FalseNodeTest {
         var wallet = new Wallet(folder.resolve("late"));
         Wallet.Key dana = wallet.newKey("dana");
         wallet.link(dana, 0);
-        long midnight = Statement.Period.of(YearMonth.now(ZoneOffset.UTC).plusMonths(1)).untilMillis();
+        long midnight =
+                Statement.Period.of(YearMonth.now(ZoneOffset.UTC).plusMonths(1)).untilMillis();
         try (Ledger ledger = foundedAt(midnight - 3_000, dana);
                 var replayer = replaying(ledger)) {
             terminal.succeeds("late", "connect " + ledger.genesis().hash() + " " + replayer.listen());
@@ -166,8 +168,7 @@ class FalseNodeTest {
         var seats = IntStream.range(0, 4)
                 .mapToObj(id -> NodeKeys.generate()
                         .seat(id, NodeKeys.generate().nodeKey().publicKey(), Address.loopback(id + 1)));
-        try (var founding = Founding.inStore(
-                store, millis)) {
+        try (var founding = Founding.inStore(store, millis)) {
             founding.addAccount(Account.member(member.secret().publicKey(), 0, 77));
             return Ledger.open(
                     founding.finish("old", new Roster(0, seats.toList()), Genesis.Discipline.STANDARD), store);

@@ -1,12 +1,12 @@
 package coop.tidewater.cli;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
@@ -81,7 +81,10 @@ class OutputTest {
 
     @Test
     void aTextThatBeginsLikeAnOptionIsBadUsage() {
-        assertThat(new Terminal(network.folder).run("net", "space post 0 -have --as alice").exitCode()).isEqualTo(2);
+        assertThat(new Terminal(network.folder)
+                        .run("net", "space post 0 -have --as alice")
+                        .exitCode())
+                .isEqualTo(2);
     }
 
     @Test

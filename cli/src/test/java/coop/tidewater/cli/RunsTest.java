@@ -1,12 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.protocol.api.Frame;
-import coop.tidewater.protocol.api.Request;
-import java.time.Duration;
-import java.time.Instant;
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.sheet.RunFolder;
@@ -18,10 +11,17 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.RunPayer;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,13 +138,17 @@ class RunsTest {
         network.succeeds("pay @wages.csv --as alice");
 
         Files.delete(folder.resultsFile());
-        Files.setLastModifiedTime(folder.path().resolve("plan"), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+        Files.setLastModifiedTime(
+                folder.path().resolve("plan"), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
         assertThat(network.fails("pay @wages.csv --as alice")).contains("nothing new was done");
     }
 
     @Test
     void anEnrolmentGoesOnThoughAnotherDeviceHasUsedOneOfItsNumbers() throws IOException {
-        write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code() + "\n" + NewKey.forEnrolment(SigningKey.generate()).code());
+        write(
+                "new.csv",
+                "code\n" + NewKey.forEnrolment(SigningKey.generate()).code() + "\n"
+                        + NewKey.forEnrolment(SigningKey.generate()).code());
         try (var refusing = new FalseNode(asked -> {
             var no = new Encoder();
             new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(no);
@@ -155,7 +159,8 @@ class RunsTest {
         Wallet.Network known = network.wallet().network();
         Wallet.Key steward = network.wallet().key("steward");
         try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
-            Member elsewhere = client.member(steward.account().orElseThrow(), steward.secret()).join();
+            Member elsewhere = client.member(steward.account().orElseThrow(), steward.secret())
+                    .join();
             client.submit(elsewhere.sign(new Operation.Transfer(1, 1))).join();
         }
 

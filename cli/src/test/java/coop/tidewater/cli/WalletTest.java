@@ -1,16 +1,15 @@
 package coop.tidewater.cli;
 
-import java.util.concurrent.locks.LockSupport;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.cli.user.PendingFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +64,8 @@ class WalletTest {
                 return null;
             });
             while (!paying.isDone()) {
-                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment)).isEmpty();
+                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment))
+                        .isEmpty();
                 LockSupport.parkNanos(20_000);
             }
             paying.get();

@@ -1,25 +1,25 @@
 package coop.tidewater.cli.sheet;
 
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.client.Fate;
-import java.util.concurrent.CompletionException;
-import java.util.function.IntFunction;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Fate;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
 
 /** Enrols each row of a {@link Sheet} once, however often it is killed and started again. {@link RunPlan} says why. */
 public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet, RunWish wish) {
@@ -47,7 +47,8 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                 var sender = new RunSender(session.client(), results, log, home::say);
                 while (true) {
                     RunPlan current = plan;
-                    IntFunction<Action> actionOf = row -> current.sign(row, sheet.rows().get(row).operation(), key.secret());
+                    IntFunction<Action> actionOf =
+                            row -> current.sign(row, sheet.rows().get(row).operation(), key.secret());
                     sender.send(sheet.rows().size(), actionOf);
                     List<Integer> displaced = lookUpUnknown(results, actionOf, log);
                     if (displaced.isEmpty()) {
@@ -74,7 +75,8 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
     }
 
     /** Gives the rows that are proved not to be done, as when the steward's other device has used their numbers. */
-    private List<Integer> lookUpUnknown(RunResults results, IntFunction<Action> actionOf, ReceiptLog log) throws IOException {
+    private List<Integer> lookUpUnknown(RunResults results, IntFunction<Action> actionOf, ReceiptLog log)
+            throws IOException {
         var displaced = new ArrayList<Integer>();
         for (int row : results.unknownRows()) {
             Action action = actionOf.apply(row);
@@ -82,7 +84,8 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
             try {
                 fate = Fate.of(session.client(), action);
             } catch (CompletionException e) {
-                home.warn("no node shows what became of line " + sheet.rows().get(row).line() + ": " + Words.explain(e));
+                home.warn("no node shows what became of line "
+                        + sheet.rows().get(row).line() + ": " + Words.explain(e));
                 break;
             }
             switch (fate) {
@@ -106,7 +109,9 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
 
     private boolean isOfThisSheet(Action action) {
         return action.operation() instanceof Operation.Enrol(NewKey enrolled)
-                && sheet.rows().stream().anyMatch(row -> row.operation() instanceof Operation.Enrol(NewKey its) && its.key().equals(enrolled.key()));
+                && sheet.rows().stream()
+                        .anyMatch(row -> row.operation() instanceof Operation.Enrol(NewKey its)
+                                && its.key().equals(enrolled.key()));
     }
 
     private void begin(RunFolder folder, RunSubject subject) throws IOException {

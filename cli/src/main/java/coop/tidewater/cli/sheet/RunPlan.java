@@ -1,15 +1,15 @@
 package coop.tidewater.cli.sheet;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.Map;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Fixes the number that each enrolment in a {@link Sheet} is signed with. It is on disk before any row is sent, and the ledger
@@ -65,9 +65,11 @@ record RunPlan(RunSubject subject, long highestNumber, long expiryMillis, Map<In
 
     String text() {
         return "# This is what keeps a row from being done twice. Do not delete it.\n%shighest-number = %s\nexpiry-millis = %s\n"
-                .formatted(subject.text(), highestNumber, expiryMillis)
-                + (moved.isEmpty() ? "" : moved.entrySet().stream()
-                        .map(row -> row.getKey() + ":" + row.getValue())
-                        .collect(Collectors.joining(" ", "moved = ", "\n")));
+                        .formatted(subject.text(), highestNumber, expiryMillis)
+                + (moved.isEmpty()
+                        ? ""
+                        : moved.entrySet().stream()
+                                .map(row -> row.getKey() + ":" + row.getValue())
+                                .collect(Collectors.joining(" ", "moved = ", "\n")));
     }
 }

@@ -1,6 +1,5 @@
 package coop.tidewater.cli.sheet;
 
-import java.util.stream.IntStream;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** What has come of each row of a {@link Sheet} so far. */
 final class RunResults {
@@ -131,7 +131,9 @@ final class RunResults {
                     case Closed(Standing standing)
                     when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
                     case Closed _ ->
-                        List.of("", "UNKNOWN: its number is used, by this row or by another run of these rows; repeat the command, or ask the member");
+                        List.of(
+                                "",
+                                "UNKNOWN: its number is used, by this row or by another run of these rows; repeat the command, or ask the member");
                 });
         return cells;
     }

@@ -1,11 +1,11 @@
 package coop.tidewater.cli.user;
 
-import java.nio.file.LinkOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -30,7 +30,8 @@ public final class WholeFile {
     public static void write(Path file, Contents contents) throws IOException {
         if (Files.isRegularFile(file)) {
             replace(file.toRealPath(), contents);
-        } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+        } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+                && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             contents.writeTo(file);
         } else {
             replace(file, contents);
