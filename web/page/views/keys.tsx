@@ -348,6 +348,8 @@ function Ward({ session, account }: Omit<Props, "access">) {
 function AddWard({ session }: { session: Session }) {
   const add = async (field: (name: string) => string) => {
     const account = parseAccountName(field("account"));
+    // Whether the member is a former trustee depends on their own keys, which may just have changed.
+    await session.refresh();
     const { value, time } = await session.connection.read(queries.account(account));
     const access = value && accessOf(value, time);
     if (!access || (session.voterIn(access) === undefined && !session.isFormerTrusteeIn(access)))
