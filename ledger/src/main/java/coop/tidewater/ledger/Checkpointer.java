@@ -11,9 +11,6 @@ import coop.tidewater.protocol.proof.Anchor;
 
 /** Gets certified blocks onto the disk at once, and the state that they lead to at checkpoints. */
 final class Checkpointer {
-    /** What a certified header takes on the disk, roughly. */
-    private static final int HEADER_BYTES = 320;
-
     private final State state;
     private final WriteBehind disk;
     private final Storage vault;
@@ -89,7 +86,7 @@ final class Checkpointer {
         });
         state.checkpointed();
         manifest = shelve();
-        vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * HEADER_BYTES);
+        vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * History.HEADER_BYTES);
         index.forgetBelow(vault.pruner().firstKeptHeight());
         vault.lines().prune(state.certifiedGovernance().archives().released().height());
         sinceCheckpoint = new Batch();

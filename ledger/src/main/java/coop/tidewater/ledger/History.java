@@ -26,9 +26,12 @@ import java.util.stream.LongStream;
 
 /**
  * The certified blocks, and what can be derived from them: receipts, and the state hash at any position. Old blocks may
- * have been pruned, and a snapshot leaves a gap.
+ * have been pruned, and a snapshot leaves a gap, of which only what is not released is {@linkplain SkippedBlocks filled}.
  */
 final class History {
+    /** What a certified header takes on the disk, roughly. */
+    static final int HEADER_BYTES = 320;
+
     /** Most requests for a receipt are retries, within seconds of its block. Any other is read from the disk. */
     private static final int MAX_CACHED_ACTIONS = 1 << 19;
 
@@ -46,15 +49,20 @@ final class History {
 
     static void save(CertifiedHeader block, BlockMaker.Link link, Batch batch) {
         BlockHeader header = block.header();
-        batch.add(Run.of(Table.BLOCK_HEADERS, header.height(), block::encode));
-        batch.add(Run.of(Table.BLOCK_BODIES, header.height(), link.body()));
-        ReceiptPages.save(header.height(), link.outcomes(), link.body().length, batch);
+        save(new Block(block, link.body()), link.outcomes(), batch);
         if (header.endsEpoch()) {
             batch.add(Run.of(
                     Table.EPOCH_CHANGES,
                     header.epoch(),
                     new EpochChange(block, link.applied().nextRoster())::encode));
         }
+    }
+
+    static void save(Block block, Outcomes outcomes, Batch batch) {
+        long height = block.header().height();
+        batch.add(Run.of(Table.BLOCK_HEADERS, height, block.certified()::encode));
+        batch.add(Run.of(Table.BLOCK_BODIES, height, block.body()));
+        ReceiptPages.save(height, outcomes, block.body().length, batch);
     }
 
     /** What leads to a snapshot. Its header is kept without a body, for the state hashes in the block after it. */

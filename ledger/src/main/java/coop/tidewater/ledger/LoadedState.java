@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import java.util.Optional;
@@ -18,7 +19,10 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
             return Optional.empty();
         }
         var index = new ReceiptIndex(
-                vault.disk(), checkpoint.ordinal(), checkpoint.anchor().header().height());
+                vault.disk(),
+                Table.RECEIPT_INDEX,
+                checkpoint.ordinal(),
+                checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
                 new BlockMaker(genesis, state),

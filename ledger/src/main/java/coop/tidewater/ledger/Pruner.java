@@ -70,6 +70,13 @@ final class Pruner {
                 block.timeMillis(), () -> shelf.blocks().getLast().header().height());
     }
 
+    /** Counts skipped blocks, up to that height, that have been fetched. Gives what to save. */
+    Run filledIn(long height, long bytes) {
+        long total = stretches.getOrDefault(height, 0L) + bytes;
+        count(height, total);
+        return Run.of(Table.HISTORY_SIZES, height, out -> out.varint(total));
+    }
+
     /** As far as it has pruned since the start. */
     long firstKeptHeight() {
         return firstKeptHeight;

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -15,10 +16,12 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.Space;
@@ -87,6 +90,61 @@ class SnapshotTest {
                 position++) {
             assertThat(ledger.stateHashAt(position + 1)).isEqualTo(donor.stateHashAt(position + 1));
         }
+    }
+
+    /** The blocks come in any order, and power is lost at any moment. Its own blocks since its last checkpoint are not asked for. */
+    @Test
+    void itFetchesTheBlocksThatItSkippedAndThenHasEveryReceipt() {
+        advance(donor, 60);
+        List<Block> blocks = donor.blocks(1, Long.MAX_VALUE);
+        for (int seed = 0; seed < 10; seed++) {
+            var random = new Random(seed);
+            MemoryStore store = history.town.founded.copy();
+            Ledger ledger = open(store);
+            advance(ledger, 12);
+            restoreHotState(ledger);
+            fetchAll(ledger);
+            assertThat(ledger.arrears().gap()).contains(new Arrears.Gap(13, 60, genesis.roster(), 48));
+
+            for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
+                long height = Math.min(gap.get().lastHeight(), gap.get().firstHeight() + random.nextInt(4));
+                ledger.keepSkipped(blocks.get((int) height - 1));
+                if (random.nextInt(40) == 0) {
+                    store.losePower(random.nextInt(store.unsyncedWrites() + 1));
+                    ledger = open(store);
+                }
+            }
+            store.losePower();
+
+            Ledger restarted = open(store);
+            assertThat(restarted.arrears().gap()).isEmpty();
+            assertThat(restarted.blocks(1, Long.MAX_VALUE)).hasSameSizeAs(blocks);
+            assertThat(blocks.stream().flatMap(block -> BlockBody.of(block).leaves().stream()))
+                    .map(leaf -> leaf.transaction().id())
+                    .allSatisfy(
+                            id -> assertThat(restarted.receipt(id)).isPresent().isEqualTo(donor.receipt(id)));
+        }
+    }
+
+    @Test
+    void itLeavesWhatIsReleasedToTheArchives() {
+        var town = new Town();
+        Ledger source = Ledger.open(town.genesis, town.founded.copy(), Runnable::run, new Cadence(1, 1, 1, 1));
+        town.vote(source, new Change.ReleaseHistory());
+        IntStream.range(0, 3).forEach(_ -> town.order(source));
+        Ledger ledger = Ledger.open(town.genesis, new MemoryStore());
+
+        ledger.restore(source.snapshots().getFirst(), List.of());
+        assertThat(ledger.arrears().isNone()).isFalse();
+        for (PieceId id; (id = nextWanted(ledger)) != null; ) {
+            ledger.take(id, source.piece(id).orElseThrow());
+        }
+
+        long released = source.governance().archives().released().height();
+        assertThat(released).isPositive();
+        assertThat(ledger.arrears().gap().orElseThrow().firstHeight()).isEqualTo(released + 1);
+        source.blocks(released + 1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        assertThat(ledger.arrears().isNone()).isTrue();
     }
 
     private void assertKnowsRivalsOnlyAfterTheGap(Ledger ledger) {

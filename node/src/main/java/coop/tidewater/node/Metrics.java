@@ -54,6 +54,10 @@ record Metrics(PrometheusRegistry registry) {
                 "1 if the node answers clients",
                 () -> host.status().isServing() ? 1 : 0);
         gauge(
+                "commons_back",
+                "1 if the node also has its copy of every block and post that is not released",
+                () -> host.status().isBack() ? 1 : 0);
+        gauge(
                 "commons_roster_size",
                 "Seats in the roster",
                 () -> ledger.head().nextRoster().size());

@@ -128,7 +128,7 @@ final class ReplicaLoop implements Mesh.Listener {
             // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
             // One that has lost its seat too will never get them back, and its reads would only grow older.
             if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {
-                phase = now.isCurrent() ? Phase.SERVING : Phase.CATCHING_UP;
+                phase = now.isBack() ? Phase.SERVING : now.isCurrent() ? Phase.FILLING_IN : Phase.CATCHING_UP;
             }
         }
     }

@@ -1,11 +1,13 @@
 package coop.tidewater.node;
 
 import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
@@ -27,6 +29,7 @@ public final class Restorer {
     private final Queue<Runnable> heldBack = new ArrayDeque<>();
 
     private @Nullable BlockHeader target;
+    private Arrears reported = Arrears.UNKNOWN;
 
     /** @param replica takes inputs for the replica, in order */
     public Restorer(Restorable ledger, Consumer<Consumer<Replica>> replica) {
@@ -63,6 +66,11 @@ public final class Restorer {
         reportShortfall();
     }
 
+    public void keepSkipped(Block block) {
+        ledger.keepSkipped(block);
+        reportShortfall();
+    }
+
     private void runHeldBack() {
         try {
             while (!heldBack.isEmpty()) {
@@ -79,6 +87,11 @@ public final class Restorer {
         Shortfall shortfall = ledger.takeShortfall();
         if (shortfall.isNews()) {
             replica.accept(core -> core.lacks(shortfall));
+        }
+        Arrears arrears = ledger.arrears();
+        if (!arrears.equals(reported)) {
+            reported = arrears;
+            replica.accept(core -> core.owes(arrears));
         }
     }
 }

@@ -3,9 +3,15 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Patience;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.action.Action;
@@ -22,6 +28,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,7 +91,7 @@ class RecoveryTest {
         network.wipe(3);
         submit(0, network.byPayer(new Operation.Erase(1)));
         Action missed = network.nextPayment();
-        pay(0, missed);
+        Receipt given = pay(0, missed);
         payFor(3 * SNAPSHOT_BLOCKS);
 
         network.start(3);
@@ -93,11 +100,82 @@ class RecoveryTest {
         assertThat(count(3, "snapshots_restored")).isPositive();
         assertThat(count(3, "pieces_forged")).isPositive();
         assertThat(network.outputOf(3)).contains("catching up; waiting for ").doesNotContain("WARNING", "SEVERE");
-        assertThatThrownBy(() -> network.client(3).submit(missed).join()).hasMessageContaining("skipped the blocks");
+        // It may say "ask another" while it fills in. Any other answer but the first receipt fails.
+        assertThat(network.insist(3, node -> node.submit(missed)).join().inclusion())
+                .isEqualTo(given.inclusion());
 
         awaitReady(3);
         network.kill(0);
         payThrough(3);
+    }
+
+    /** Each as soon as the last says that it is back. There is no archive meanwhile. */
+    @Test
+    @Tag("long")
+    void nothingIsLostWhenEveryDiskIsReplacedInTurn() throws Exception {
+        network.start(0, 1, 2, 3);
+        payFor(Segment.BLOCKS);
+        Action payment = network.nextPayment();
+        Receipt given = pay(0, payment);
+        for (int id = 0; id < 4; id++) {
+            network.kill(id);
+            network.wipe(id);
+            for (int blocks = 0; blocks < 3 * SNAPSHOT_BLOCKS; blocks++) {
+                payThrough((id + 1) % 4);
+            }
+            network.start(id);
+            awaitBack(id);
+            assertThat(count(id, "snapshots_restored")).isPositive();
+        }
+
+        for (int id = 0; id < 4; id++) {
+            assertHoldsEverything(id);
+            assertThat(network.client(id).submit(payment).join().inclusion()).isEqualTo(given.inclusion());
+        }
+        assertAnArchiveFillsFrom(0, Segment.BLOCKS);
+    }
+
+    /** An archive asks only its co-op's own node, unless it is told of others. */
+    @Test
+    @Tag("long")
+    void aNodeIsNotBackUntilItHasWhatItSkippedAndItsArchiveThenGoesOn() throws Exception {
+        network.start(0, 1, 2);
+        network.wipe(3);
+        payFor(Segment.BLOCKS);
+        var getsOldPages = new AtomicBoolean();
+        var getsOldBlocks = new AtomicBoolean();
+        startInProcess(3, altering("send", arguments -> {
+            boolean isForOldPage = arguments[1] instanceof Message.AskPiece(PieceId id)
+                    && id.kind() == PieceId.Kind.POSTS
+                    && id.number() == 0;
+            if ((isForOldPage && !getsOldPages.get())
+                    || (arguments[1] instanceof Message.AskSkipped && !getsOldBlocks.get())) {
+                arguments[1] = new Message.Echo(0);
+            }
+        }));
+
+        for (var lack : List.of(Map.entry("older posts", getsOldPages), Map.entry("older blocks", getsOldBlocks))) {
+            await(() -> inProcess.status().isServing()
+                    && inProcess.status().reason().contains(lack.getKey()));
+            payThrough(3);
+            assertThat(inProcess.status().isBack()).isFalse();
+            assertThatThrownBy(() -> network.pageOf(3, "/ready")).hasMessageContaining("503");
+            lack.getValue().set(true);
+        }
+        awaitBack(3);
+        assertThat(network.pageOf(3, "/ready")).contains("serving");
+        assertAnArchiveFillsFrom(3, Segment.BLOCKS);
+    }
+
+    private void assertAnArchiveFillsFrom(int id, long height) {
+        try (var client = LedgerClient.of(
+                network.genesis.hash(),
+                List.of(network.client(id).endpoint()),
+                Patience.STANDARD.givingUpAfter(Duration.ofSeconds(15)))) {
+            var archiver = new Archiver(new MemoryArchive(), Optional.empty(), client, Optional.empty());
+            archiver.catchUp();
+            assertThat(archiver.held().height()).isGreaterThanOrEqualTo(height);
+        }
     }
 
     @Test
@@ -259,15 +337,16 @@ class RecoveryTest {
         };
     }
 
-    private void submit(int id, Action action) {
+    private Receipt submit(int id, Action action) {
         Receipt receipt = network.insist(id, node -> node.submit(action)).join();
         assertThat(receipt.outcome().verdict()).isEqualTo(Verdict.DONE);
         position = receipt.position();
+        return receipt;
     }
 
-    private void pay(int id, Action payment) {
-        submit(id, payment);
+    private Receipt pay(int id, Action payment) {
         payments++;
+        return submit(id, payment);
     }
 
     private void payThrough(int id) {
@@ -302,6 +381,10 @@ class RecoveryTest {
     private void awaitReady(int id) throws InterruptedException {
         await(() ->
                 network.insist(id, NodeClient::status).join().node().reason().isEmpty());
+    }
+
+    private void awaitBack(int id) throws InterruptedException {
+        await(() -> network.insist(id, NodeClient::status).join().node().isBack());
     }
 
     private static void await(BooleanSupplier condition) throws InterruptedException {

@@ -133,6 +133,17 @@ public record NetworkChecks(
                                 + " does not answer, so this node can only dial out. Open that port, or use 'commons roster move'");
     }
 
+    public Finding copies() {
+        return statuses.stream()
+                .filter(node -> node.id() == config.id())
+                .findFirst()
+                .map(node -> node.isBack()
+                        ? Finding.ok("it has every block and post that is not released")
+                        : Finding.warn("it is not back yet, so give no other node a new disk"
+                                + (node.reason().isEmpty() ? "" : "; " + node.reason())))
+                .orElse(Finding.ok("start the node to have them checked"));
+    }
+
     /** An open port proves nothing: a peer may be unable to sign, and one that only dials out takes no call. So a node is asked. */
     public Finding peers() {
         Roster roster = roster();

@@ -32,7 +32,9 @@ public final class Answers {
 
     /** A block that is altered to nothing is refused. */
     public static Message alterBlock(Message message, Function<Block, Optional<Block>> alter) {
-        return alter(message, Message.AskBlock.class, Block::decode, block -> {
+        Class<? extends Message.Request> kind =
+                isTo(Message.AskSkipped.class, message) ? Message.AskSkipped.class : Message.AskBlock.class;
+        return alter(message, kind, Block::decode, block -> {
             var out = new Encoder();
             alter.apply(block).ifPresent(altered -> altered.encode(out));
             return out.toBytes();

@@ -58,6 +58,11 @@ final class LedgerThread {
                 storing(actions + payments, then));
     }
 
+    /** It is parsed, hashed and stored, but not run. */
+    void keepSkipped(long positions, Runnable then) {
+        run(positions * 2 * Costs.ACTION_PARSING, storing(positions, then));
+    }
+
     private Runnable storing(long actions, Runnable then) {
         return () -> {
             then.run();

@@ -31,7 +31,8 @@ record LyingSyncServer(RandomGenerator random) implements Middleman {
             return Answers.withBytes(slice, alter(slice.bytes()));
         }
         return switch (slice.request()) {
-            case Message.AskBlock _ -> Answers.alterBlock(slice, block -> Optional.of(alter(block)));
+            case Message.AskBlock _, Message.AskSkipped _ ->
+                Answers.alterBlock(slice, block -> Optional.of(alter(block)));
             case Message.AskOffer _ ->
                 Answers.alterOffer(
                         slice,

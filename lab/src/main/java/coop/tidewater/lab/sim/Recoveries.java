@@ -29,7 +29,7 @@ final class Recoveries {
     /** Both, and so no longer among the faulty. */
     private final Map<Integer, Reading> signing = new TreeMap<>();
 
-    /** With the older posts too. */
+    /** With the older posts and blocks too. */
     private final Map<Integer, Reading> whole = new TreeMap<>();
 
     /** A node that has just woken does not know yet that it is behind. */

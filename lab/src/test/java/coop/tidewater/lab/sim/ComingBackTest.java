@@ -238,6 +238,20 @@ class ComingBackTest {
         }
     }
 
+    /** The final audit finds any block or post that an honest node lacks. */
+    @Test
+    void everyDiskIsReplacedInTurnWhileAPeerForgesWhatItServes() {
+        script.during(1, 36, new SimFault.LyingSyncServers(List.of(0)));
+        for (int node = 0; node < 7; node++) {
+            script.during(
+                    2 + 5 * node, 2.5 + 5 * node, new SimFault.LostDisk(List.of(node), SimFault.LostDisk.Loss.EMPTY));
+        }
+        Result result = script.moving(8, Membership.Kind.NEW_KEYS, 5).run(36);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Counters.Mark.SKIPPED_BLOCKS_FETCHED)).isPositive();
+    }
+
     @Test
     void aSnapshotThatThePeersHaveDroppedIsReplacedByANewerOne() {
         long seed = LongStream.iterate(1, next -> next + 1)

@@ -39,10 +39,18 @@ public final class Backfill {
         this.missing = state.posts().missing();
     }
 
-    public Shortfall takeShortfall() {
-        int firstPage = (int) Math.max(
+    private int firstPage() {
+        return (int) Math.max(
                 state.posts().firstKeptPage(),
                 state.certifiedGovernance().archives().released().pages());
+    }
+
+    public boolean lacksAny() {
+        return missing.atOrBelow(Integer.MAX_VALUE - 1) >= firstPage();
+    }
+
+    public Shortfall takeShortfall() {
+        int firstPage = firstPage();
         if (!asked.headMap(firstPage).isEmpty()) {
             asked.clear();
             isAfresh = true;

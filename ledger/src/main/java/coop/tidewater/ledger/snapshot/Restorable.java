@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.ledger.Applied;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import java.util.List;
@@ -26,6 +27,11 @@ public interface Restorable {
     Delivery take(PieceId id, byte[] bytes);
 
     Shortfall takeShortfall();
+
+    Arrears arrears();
+
+    /** Saves a block of a {@linkplain Arrears#gap gap}. The caller has checked its certificate and its body. */
+    void keepSkipped(Block block);
 
     /** The newest certified block, and the roster after it. */
     Applied head();

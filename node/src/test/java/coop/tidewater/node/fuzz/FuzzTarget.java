@@ -123,7 +123,7 @@ enum FuzzTarget {
             var _ = request.answerFrom(Specimens.LEDGER);
         } else if (message instanceof Message.Slice slice) {
             switch (slice.request()) {
-                case Message.AskBlock _ -> canonical(slice.bytes(), Block::decode, Block::encode);
+                case Message.AskBlock _, Message.AskSkipped _ -> canonical(slice.bytes(), Block::decode, Block::encode);
                 case Message.AskOffer _ -> Decoder.whole(slice.bytes(), Message.Offer::decode);
                 case Message.AskEpochs _ -> Decoder.whole(slice.bytes(), Message.AskEpochs::decodeAnswer);
                 case Message.AskPiece _ -> {}

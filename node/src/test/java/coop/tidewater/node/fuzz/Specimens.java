@@ -130,6 +130,7 @@ final class Specimens {
                         answerTo(new Message.AskBlock(1, true)),
                         new Message.AskOffer(),
                         answerTo(new Message.AskOffer()),
+                        new Message.AskSkipped(1),
                         new Message.AskEpochs(0),
                         new Message.Slice(
                                 new Message.AskEpochs(0),

@@ -21,7 +21,9 @@ public record NodeStatus(
         STARTING,
         CATCHING_UP,
         SERVING,
-        HALTED
+        HALTED,
+        /** It answers and votes, but still fetches its copy of older blocks or posts. */
+        FILLING_IN
     }
 
     public NodeStatus {
@@ -33,7 +35,13 @@ public record NodeStatus(
         this(id, phase, reason, peers, signers, round, eventsHeld, Version.newest());
     }
 
+    /** Whether it answers clients. */
     public boolean isServing() {
+        return isBack() || phase == Phase.FILLING_IN;
+    }
+
+    /** Whether the others can count on it, for its copy of the past too. */
+    public boolean isBack() {
         return phase == Phase.SERVING;
     }
 

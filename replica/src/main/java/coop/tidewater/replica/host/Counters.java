@@ -41,6 +41,7 @@ public final class Counters {
         FORWARDS_SPOILED,
         SHARES_SPOILED,
         BLOCKS_FETCHED,
+        SKIPPED_BLOCKS_FETCHED,
         BLOCKS_REJECTED,
         CERTIFICATES_FETCHED,
         SNAPSHOTS_BEGUN,

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param signers how many of this node and its peers say that they could sign the next block
  * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
  *     sign if they needed it
+ * @param isBack whether it also has its copy of every block and post that is not released, so that another node may lose its own
  * @param relays if it lags, peers that could answer its clients sooner, the nearest first
  * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
  */
@@ -26,6 +27,7 @@ public record Progress(
         long mempoolBytes,
         boolean isSeated,
         boolean isCurrent,
+        boolean isBack,
         boolean isUplinkCongested,
         List<Integer> relays,
         Optional<String> waitingFor) {}

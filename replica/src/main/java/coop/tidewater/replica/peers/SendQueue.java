@@ -26,7 +26,8 @@ public final class SendQueue {
         OLD_EVENTS,
         BLOCKS,
         CHUNKS,
-        PAGES
+        PAGES,
+        SKIPPED_BLOCKS
     }
 
     private record Waiting(int peer, Message message) {}

@@ -75,6 +75,7 @@ public final class Downloader {
     private static Predicate<Peer> holdersOf(Message.Request request) {
         return switch (request) {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
+            case Message.AskSkipped block -> peer -> peer.height() >= block.height();
             case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
             case Message.AskPiece _, Message.AskOffer _ -> _ -> true;
         };

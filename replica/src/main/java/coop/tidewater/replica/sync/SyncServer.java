@@ -63,7 +63,7 @@ public final class SyncServer {
         if (request instanceof Message.AskPiece(PieceId id)) {
             return id.kind() == PieceId.Kind.POSTS ? Lane.PAGES : Lane.CHUNKS;
         }
-        return Lane.BLOCKS;
+        return request instanceof Message.AskSkipped ? Lane.SKIPPED_BLOCKS : Lane.BLOCKS;
     }
 
     private Line lineOf(Message.Request request) {

@@ -38,7 +38,7 @@ public interface NodeLedger extends Donor, Restorable {
     /** The newest certified block that would survive a loss of power. */
     BlockHeader durable();
 
-    /** The blocks from here up must all be on the disk. Lower ones may have been pruned, or skipped by a snapshot. */
+    /** Once the node is back, the blocks from here up must all be on the disk. Lower ones are released, and may have been pruned or skipped. */
     long keptFromHeight();
 
     /** Another disk, which holds what this one does now. */

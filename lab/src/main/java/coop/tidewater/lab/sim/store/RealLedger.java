@@ -7,6 +7,7 @@ import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.Toll;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -79,14 +80,22 @@ public final class RealLedger implements NodeLedger {
 
     @Override
     public long keptFromHeight() {
-        long released = hasState() ? governance().archives().released().height() : Long.MAX_VALUE - 1;
         return retention.historyBytes() == Ledger.KEEP_ALL_HISTORY
-                ? skippedHeight + 1
-                : Math.min(keptFor(Ledger.MIN_SNAPSHOTS), 1 + Math.max(skippedHeight, released));
+                ? unfetchedHeight() + 1
+                : Math.min(keptFor(Ledger.MIN_SNAPSHOTS), 1 + releasedHeight());
+    }
+
+    private long releasedHeight() {
+        return hasState() ? governance().archives().released().height() : Long.MAX_VALUE - 1;
+    }
+
+    /** Of the blocks that it skipped, it may go without only those that are released. */
+    private long unfetchedHeight() {
+        return Math.min(skippedHeight, releasedHeight());
     }
 
     private long keptFor(long checkpoints) {
-        return 1 + Math.max(skippedHeight, certified().height() - checkpoints * cadence.blocksPerCheckpoint());
+        return 1 + Math.max(unfetchedHeight(), certified().height() - checkpoints * cadence.blocksPerCheckpoint());
     }
 
     @Override
@@ -215,6 +224,16 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
+    public Arrears arrears() {
+        return ledger.arrears();
+    }
+
+    @Override
+    public void keepSkipped(Block block) {
+        ledger.keepSkipped(block);
+    }
+
+    @Override
     public Applied head() {
         return ledger.head();
     }
@@ -231,7 +250,9 @@ public final class RealLedger implements NodeLedger {
     /** A node has no receipts for the blocks that it has pruned, or that a snapshot took it past. */
     private ActionStatus closed(Action action) {
         return new ActionStatus.Closed(
-                Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS)),
+                Math.max(
+                        ledger.isFillingIn() ? skippedHeight + 1 : 0,
+                        Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS))),
                 ledger.mayHaveSkipped(action, Toll.FREE));
     }
 

@@ -5,6 +5,7 @@ import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.rules.PaymentPace;
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -127,7 +128,9 @@ public final class StandInHistory {
         private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
         private final StandInSnapshots snapshots = new StandInSnapshots();
         private BlockHeader applied = genesis.header();
-        private long skippedHeight;
+
+        /** It has every block up to here. */
+        private long unbrokenHeight;
 
         @Override
         public Head open() {
@@ -221,7 +224,6 @@ public final class StandInHistory {
 
         @Override
         public void restore(Anchor snapshot, List<EpochChange> changes) {
-            skippedHeight = Math.max(skippedHeight, snapshot.header().height());
             snapshots.restore(certified(), snapshot);
         }
 
@@ -242,13 +244,43 @@ public final class StandInHistory {
         }
 
         @Override
+        public Arrears arrears() {
+            return hasState() ? new Arrears(firstGap(), snapshots.lacksAny()) : Arrears.UNKNOWN;
+        }
+
+        private Optional<Arrears.Gap> firstGap() {
+            while (certified.containsKey(unbrokenHeight + 1)) {
+                unbrokenHeight++;
+            }
+            long first = unbrokenHeight + 1;
+            if (first > certified().height()) {
+                return Optional.empty();
+            }
+            Roster roster = rosterAfter(first == 1 ? genesis.header() : headerAt(first - 1));
+            long last = first;
+            while (last < certified().height() && !headerAt(last).endsEpoch()) {
+                last++;
+            }
+            return Optional.of(new Arrears.Gap(first, last, roster, certified().height() - certified.size()));
+        }
+
+        private BlockHeader headerAt(long height) {
+            return Objects.requireNonNull(pages.get(height)).header();
+        }
+
+        @Override
+        public void keepSkipped(Block block) {
+            certified.putIfAbsent(block.header().height(), block.certified());
+        }
+
+        @Override
         public Applied head() {
             return new Applied(certified(), rosterAfter(certified()));
         }
 
         @Override
         public long keptFromHeight() {
-            return skippedHeight + 1;
+            return 1;
         }
 
         @Override
@@ -256,7 +288,6 @@ public final class StandInHistory {
             var copy = new Copy();
             copy.certified.putAll(certified);
             copy.snapshots.copyShelfOf(snapshots);
-            copy.skippedHeight = Math.min(skippedHeight, certified().height());
             return copy;
         }
 

@@ -120,6 +120,10 @@ final class StandInSnapshots {
         return Delivery.KEPT;
     }
 
+    boolean lacksAny() {
+        return !lacking.isEmpty();
+    }
+
     Shortfall takeShortfall() {
         var shortfall = new Shortfall(isAfresh, List.of(), List.copyOf(unannounced), lacking.size() + pagesUnasked);
         unannounced.clear();
