@@ -40,7 +40,7 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
             }
         } catch (NotHeldException afterRepair) {
-            // The block changes a post that is being fetched anew. Peers have it, and the blocks after it.
+            // The newest page of posts is being fetched anew. Peers have it, and the blocks from here on.
         }
         archivist.sync();
     }

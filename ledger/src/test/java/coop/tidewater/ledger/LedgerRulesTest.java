@@ -144,7 +144,7 @@ class LedgerRulesTest {
         expect(Verdict.NOT_A_MODERATOR, 5, new Operation.Expel(COMMONS, 3, true));
         expect(Verdict.DONE, 1, new Operation.SetRole(COMMONS, 5, Role.MODERATOR));
         expect(Verdict.OUTRANKED, 5, new Operation.Expel(COMMONS, 1, true));
-        expect(Verdict.DONE, 5, new Operation.Erase(0));
+        expect(Verdict.DONE, 5, Town.erasure(ledger, 0));
         expect(Verdict.DONE, 3, new Operation.Leave(COMMONS));
         long heldBytes = account(5).usage().of(Quota.MEMORY);
         expect(Verdict.DONE, 5, new Operation.Expel(COMMONS, 3, true));
@@ -188,9 +188,9 @@ class LedgerRulesTest {
         assertThat(newest.text()).isEqualTo(body);
         assertThat(newest.post().previous()).isEqualTo(number - 1);
 
-        expect(Verdict.NOT_THE_AUTHOR, 4, new Operation.Erase(5));
-        expect(Verdict.DONE, 3, new Operation.Erase(5));
-        expect(Verdict.ALREADY_ERASED, 3, new Operation.Erase(5));
+        expect(Verdict.NOT_THE_AUTHOR, 4, Town.erasure(ledger, 5));
+        expect(Verdict.DONE, 3, Town.erasure(ledger, 5));
+        expect(Verdict.ALREADY_ERASED, 3, Town.erasure(ledger, 5));
         expect(Verdict.NO_SUCH_POST, 3, new Operation.Erase(number + 1));
         assertThat(Town.read(ledger, new Query.OfPost(5)).orElseThrow().isErased())
                 .isTrue();

@@ -13,6 +13,7 @@ import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Table;
@@ -101,7 +102,7 @@ class OldPostsTest {
         Path data = folder.resolve("ledger");
         try (Ledger ledger = Ledger.open(genesis, Optional.of(folder.resolve("founding")), data, ALWAYS, 0)) {
             town.perform(ledger, AUTHOR, Operation.Publish.of(COMMONS, SECRET.getBytes(UTF_8)));
-            town.perform(ledger, AUTHOR, new Operation.Erase(0));
+            town.perform(ledger, AUTHOR, Town.erasure(ledger, 0));
             passHours(ledger, 12);
             ledger.sync();
             assertThat(holds(data, SECRET)).isTrue();
@@ -118,10 +119,57 @@ class OldPostsTest {
     @Test
     void aNodeThatWasAwayDeletesWhatWasErasedMeanwhile() {
         Ledger donor = open(town.founded.copy());
-        town.perform(donor, AUTHOR, new Operation.Erase(5));
+        town.perform(donor, AUTHOR, Town.erasure(donor, 5));
         MemoryStore store = town.founded.copy();
         restore(open(store), donor);
         assertThat(store.get(Table.POST_BODIES, 5)).isEmpty();
+    }
+
+    /** Nobody may have that page any more, and then the whole network would wait for it. */
+    @Test
+    void noBlockWaitsForAFullPageAndEveryBlockForTheOpenOne() {
+        Ledger donor = open(town.founded.copy());
+        town.order(donor);
+        Ledger ledger = open(new MemoryStore());
+        ledger.restore(donor.snapshots().getFirst(), List.of());
+        while (ledger.isRestoring()) {
+            ledger.takeShortfall()
+                    .pieces()
+                    .forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
+        }
+        assertThatThrownBy(() -> town.order(ledger)).isInstanceOf(NotHeldException.class);
+        Shortfall shortfall = ledger.takeShortfall();
+        assertThat(shortfall.urgent()).extracting(PieceId::number).containsExactly(1);
+        shortfall.urgent().forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
+
+        assertThat(erase(ledger, AUTHOR, new Operation.Erase(5))).isEqualTo(Verdict.AUTHORSHIP_UNPROVED);
+        assertThat(erase(ledger, 5, erasureOf(donor, 5))).isEqualTo(Verdict.NOT_THE_AUTHOR);
+        assertThat(erase(ledger, AUTHOR, erasureOf(donor, 5))).isEqualTo(Verdict.DONE);
+        assertThat(erase(ledger, AUTHOR, new Operation.Erase(Town.OLD_POSTS - 1)))
+                .isEqualTo(Verdict.DONE);
+
+        assertThat(ledger.arrears().lacksPosts()).isTrue();
+        shortfall.pieces().forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
+        assertThat(ledger.arrears().lacksPosts()).isFalse();
+        assertThat(read(ledger, 5).isErased()).isTrue();
+        assertThat(read(ledger, 6).text()).isEqualTo(Town.oldBody(6));
+    }
+
+    @Test
+    void aPostOnAFullPageCanBeErasedThoughItsTextIsLost() {
+        Ledger donor = town.open();
+        town.order(
+                donor,
+                IntStream.range(0, Post.PER_PAGE)
+                        .mapToObj(post -> town.action(AUTHOR, Operation.Publish.of(COMMONS, Town.oldBody(post))))
+                        .toArray(Action[]::new));
+        Ledger ledger = town.open();
+        follow(ledger, donor, 1);
+        assertThatThrownBy(() -> read(ledger, Town.OLD_POSTS)).isInstanceOf(NotHeldException.class);
+
+        assertThat(Town.read(ledger, new Query.OfPostRecord(Town.OLD_POSTS)))
+                .contains(read(donor, Town.OLD_POSTS).post());
+        assertThat(erase(ledger, AUTHOR, Town.erasure(ledger, Town.OLD_POSTS))).isEqualTo(Verdict.DONE);
     }
 
     @Test

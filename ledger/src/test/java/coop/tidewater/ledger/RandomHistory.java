@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.quota.Budget;
@@ -17,12 +18,14 @@ import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 
@@ -124,7 +127,7 @@ final class RandomHistory {
             case 6 -> new Operation.Leave(space);
             case 7 -> new Operation.SetRole(space, account, random.nextBoolean() ? Role.ADMIN : Role.MODERATOR);
             case 8, 9, 10, 11 -> Operation.Publish.unsalted(space, Town.oldBody(random.nextLong()));
-            case 12 -> new Operation.Erase(random.nextInt(naive.postList.size() + 1));
+            case 12 -> erasure(random.nextInt(naive.postList.size() + 1));
             case 13 -> new Operation.Erase(naive.postList.size() - 1L);
             case 14 ->
                 new PaymentRun(
@@ -134,6 +137,19 @@ final class RandomHistory {
                         .batch(0);
             default -> new Operation.Transfer(account, 1 + random.nextInt(60));
         };
+    }
+
+    /** With a proof if the page is full, even if it has filled only in this block. */
+    private Operation.Erase erasure(int post) {
+        int first = post - post % Post.PER_PAGE;
+        if (first + Post.PER_PAGE > naive.postList.size()) {
+            return new Operation.Erase(post);
+        }
+        var page = MerkleTree.of(naive.postList.subList(first, first + Post.PER_PAGE).stream()
+                .map(Post::leafHash)
+                .toList());
+        return new Operation.Erase(
+                post, Optional.of(new Operation.Erase.Authorship(naive.postList.get(post), page.path(post - first))));
     }
 
     private PublicKey someKey() {

@@ -153,6 +153,11 @@ final class Town {
         return Decoder.whole(out.toBytes(), Answer::decode).open(query);
     }
 
+    static Operation.Erase erasure(Ledger ledger, long post) {
+        return Operation.Erase.of(
+                post, ledger.read(new Query.OfPostRecord(post)).proof());
+    }
+
     Ledger open() {
         return Ledger.open(genesis, founded.copy());
     }

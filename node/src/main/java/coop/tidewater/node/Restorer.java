@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a {@link Replica} and its ledger's writer, on the writer's thread. It passes on snapshots and their
- * pieces, reports what the ledger lacks, and holds back a block that changes a post which has not arrived.
+ * pieces, reports what the ledger lacks, and holds back blocks until the newest page of posts has arrived.
  */
 public final class Restorer {
     private final Restorable ledger;
@@ -37,7 +37,7 @@ public final class Restorer {
         this.replica = replica;
     }
 
-    /** Runs a step that applies or replays a block, as soon as the posts that it and those before it change are held. */
+    /** Runs a step that applies or replays a block, as soon as the page of posts that it may add to is held. */
     public void extend(Runnable step) {
         heldBack.add(step);
         if (heldBack.size() == 1) {

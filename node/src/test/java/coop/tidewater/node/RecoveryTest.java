@@ -89,13 +89,13 @@ class RecoveryTest {
         payThrough(3);
         network.kill(3);
         network.wipe(3);
-        submit(0, network.byPayer(new Operation.Erase(1)));
+        submit(0, network.byPayer(erasureOf(1)));
         Action missed = network.nextPayment();
         Receipt given = pay(0, missed);
         payFor(3 * SNAPSHOT_BLOCKS);
 
         network.start(3);
-        submit(3, network.byPayer(new Operation.Erase(300)));
+        submit(3, network.byPayer(erasureOf(300)));
         assertHoldsEverything(3, 1, 300);
         assertThat(count(3, "snapshots_restored")).isPositive();
         assertThat(count(3, "pieces_forged")).isPositive();
@@ -335,6 +335,14 @@ class RecoveryTest {
                         });
             }
         };
+    }
+
+    private Operation.Erase erasureOf(long post) {
+        return Operation.Erase.of(
+                post,
+                network.insist(0, node -> node.answer(new Query.OfPostRecord(post), 0))
+                        .join()
+                        .proof());
     }
 
     private Receipt submit(int id, Action action) {

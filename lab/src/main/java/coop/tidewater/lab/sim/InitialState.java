@@ -11,15 +11,19 @@ import coop.tidewater.lab.sim.store.StandInGovernance;
 import coop.tidewater.lab.sim.store.StandInHistory;
 import coop.tidewater.lab.sim.store.StandInLog;
 import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.replica.host.ReplayLimit;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -27,6 +31,7 @@ import java.util.stream.IntStream;
  * A founded network: its genesis, and a way to give each node its disk.
  *
  * @param emptyLedger lack even the founding state
+ * @param erasureOf a founding post, as a client makes it that read the post at the genesis
  * @param governance changes the roster, if the ledgers are stand-ins
  */
 record InitialState(
@@ -35,6 +40,7 @@ record InitialState(
         Function<RandomGenerator, NodeLedger> ledger,
         Function<RandomGenerator, NodeLedger> emptyLedger,
         Function<RandomGenerator, NodeLog> logs,
+        LongFunction<Operation.Erase> erasureOf,
         Optional<StandInGovernance> governance) {
     /** Few, so that some transfers fail for want of funds, and the order matters. */
     static final long CREDITS_EACH = 3;
@@ -82,6 +88,7 @@ record InitialState(
                 _ -> history.newLedger(),
                 _ -> history.newLedger(),
                 _ -> new StandInLog(),
+                Operation.Erase::new,
                 Optional.of(governance));
     }
 
@@ -105,6 +112,7 @@ record InitialState(
                 founding.addPost(0, post % cast.population().members(), new byte[] {(byte) post});
             }
             Genesis genesis = founding.finish(NAME, roster, discipline);
+            Ledger founded = Ledger.open(genesis, store.copy());
             return new InitialState(
                     genesis,
                     retention.replayLimit(),
@@ -113,6 +121,8 @@ record InitialState(
                     random -> new RealLedger(
                             genesis, new MemoryStore(), retention, StandInSigner.checker(genesis.hash()), random),
                     random -> new RealLog(genesis.hash(), random),
+                    post -> Operation.Erase.of(
+                            post, founded.read(new Query.OfPostRecord(post)).proof()),
                     Optional.empty());
         }
     }

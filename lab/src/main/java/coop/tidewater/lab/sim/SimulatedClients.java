@@ -72,7 +72,7 @@ final class SimulatedClients implements Timers, NodeApi {
                 new PlannedHealth(plan),
                 share,
                 network,
-                new StandInActionSigner(plan, network),
+                new StandInActionSigner(plan, network, world.initialState().erasureOf()),
                 variation);
         history = new ClientHistory(world.monitor().findings());
         clients = new Clients(stage, this, this, history);

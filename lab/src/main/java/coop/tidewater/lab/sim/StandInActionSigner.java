@@ -5,9 +5,10 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 
 /** Signs the clients' actions with the {@link StandInSigner}'s stand-ins. */
-record StandInActionSigner(Plan plan, Hash network) implements ActionSigner {
+record StandInActionSigner(Plan plan, Hash network, LongFunction<Operation.Erase> erasureOf) implements ActionSigner {
     private static final int POSTS_PER_ERASURE = 5;
 
     @Override
@@ -28,7 +29,7 @@ record StandInActionSigner(Plan plan, Hash network) implements ActionSigner {
         var random = new SplittableRandom(plan.seed() ^ ((long) signer << Integer.SIZE) ^ (number << Short.SIZE));
         int members = plan.population().members();
         return random.nextInt(POSTS_PER_ERASURE) == 0
-                ? new Operation.Erase(signer + (long) members * random.nextInt(InitialState.OLD_POSTS / members))
+                ? erasureOf.apply(signer + (long) members * random.nextInt(InitialState.OLD_POSTS / members))
                 : operation;
     }
 }

@@ -49,7 +49,8 @@ final class PostRules {
         if (number >= posts.count()) {
             return Verdict.NO_SUCH_POST;
         }
-        Optional<Post> post = number / Post.PER_PAGE >= released.pages()
+        // A full page may be dropped, or not yet fetched, or lost. No outcome may wait for it.
+        Optional<Post> post = number / Post.PER_PAGE >= olderPosts / Post.PER_PAGE
                 ? Optional.of(posts.get(number))
                 : erase.proof().filter(proof -> holds(proof, number)).map(Operation.Erase.Authorship::record);
         if (post.isEmpty()) {

@@ -12,8 +12,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * The pages of posts that this node lacks. After a snapshot it holds a page's root but not its records, and no block may change
@@ -119,17 +117,9 @@ public final class MissingPages {
         return new NotHeldException("post " + readOfPost);
     }
 
-    synchronized boolean hasAllRecords() {
-        return lackingRecords.isEmpty();
-    }
-
-    synchronized void requireRecordsOf(long[] posts) {
-        int[] lacking = LongStream.of(posts)
-                .mapToInt(MissingPages::pageOf)
-                .filter(this::lacksRecords)
-                .toArray();
-        IntStream.of(lacking).forEach(page -> note(awaitedByWriter, page));
-        if (lacking.length > 0) {
+    synchronized void requireRecordsOf(int page) {
+        if (lacksRecords(page)) {
+            note(awaitedByWriter, page);
             throw new NotHeldException("posts that the next block needs");
         }
     }

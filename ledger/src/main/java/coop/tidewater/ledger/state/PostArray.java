@@ -11,8 +11,6 @@ import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.ledger.tree.TrailingTree;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
@@ -122,18 +120,13 @@ public final class PostArray implements Records.Posts {
         erasedBodies.put(number, new byte[0]);
     }
 
-    /** Throws unless the records are held of every page that these actions could need. */
-    void requirePagesFor(List<Action> actions, long releasedPages) {
-        if (!missing.hasAllRecords()) {
-            missing.requireRecordsOf(actions.stream()
-                    .mapToLong(action -> switch (action.operation()) {
-                        case Operation.Erase erase
-                        when erase.post() < count && PostPage.numberOf(erase.post()) >= releasedPages -> erase.post();
-                        case Operation.Publish _ -> count;
-                        default -> Post.NONE;
-                    })
-                    .filter(post -> post != Post.NONE)
-                    .toArray());
+    /**
+     * Throws unless the records are held of the page that is not full yet, which is the only one that a block can need. Every block
+     * asks for it, so whoever signs one holds all that later blocks need.
+     */
+    void requireOpenPage() {
+        if (count % PostPage.POSTS > 0) {
+            missing.requireRecordsOf(Math.toIntExact(PostPage.numberOf(count)));
         }
     }
 

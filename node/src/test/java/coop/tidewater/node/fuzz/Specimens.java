@@ -74,6 +74,7 @@ final class Specimens {
             new Query.OfSpace(0),
             new Query.OfPost(0),
             new Query.OfNewestPost(0),
+            new Query.OfPostRecord(0),
             new Query.OfCoop(0),
             new Query.OfNumber(0, 3),
             new Query.OfRun(0, "May"),

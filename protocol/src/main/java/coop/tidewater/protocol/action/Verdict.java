@@ -47,7 +47,8 @@ public enum Verdict {
     BEYOND_THE_HISTORY(35, "there are not yet so many blocks, or full pages of posts"),
     COOP_HAS_AN_ARCHIVE(36, "another account of that co-op is a listed archive"),
     AUTHORSHIP_UNPROVED(
-            37, "the post is archived, and the erasure does not prove who wrote it; read the post, and erase it again"),
+            37,
+            "the post's page is full, and the erasure does not prove who wrote it; read the post, and erase it again"),
     NO_VOTE(50, "that key has no vote on this"),
     VOTE_OPEN(51, "keys cannot be added or changed while a vote on the account is open"),
     UNFIT_CHANGE(52, "the change names a key that does not fit, or is over a limit on keys, votes or mandates"),

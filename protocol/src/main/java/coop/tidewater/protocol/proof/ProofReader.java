@@ -53,8 +53,12 @@ final class ProofReader {
         return next(proof.summary().governance(), 0, Governance::decode);
     }
 
+    Optional<Post> postRecord(long number) {
+        return next(proof.summary().posts(), number, Post::decode);
+    }
+
     Optional<WholePost> post(long number) {
-        return next(proof.summary().posts(), number, Post::decode).map(post -> {
+        return postRecord(number).map(post -> {
             boolean isErased = erasuresFor(number).has(number);
             UnprovedException.check(
                     isErased ? proof.body().length == 0 : post.hasBody(proof.body()), "the body is not the post's");

@@ -40,6 +40,7 @@ public sealed interface Query<T> {
             case 9 -> new OfNumber(in.varint(), in.varint());
             case 20 -> new OfPage(in.varint());
             case 21 -> new OfErasures(in.varint());
+            case 22 -> new OfPostRecord(in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
         };
     }
@@ -84,6 +85,19 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(3).varint(post);
+        }
+    }
+
+    /** What an erasure needs. It can be had even if the text is lost. */
+    record OfPostRecord(long post) implements Query<Post> {
+        @Override
+        public Optional<Post> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.postRecord(post));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(22).varint(post);
         }
     }
 
