@@ -4,17 +4,23 @@ import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.STEWARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +118,27 @@ class AbuseTest {
         assertThat(block.size()).isEqualTo(1024 + 1);
         assertThat(block.find(ofAnotherCoop.id())).isPresent();
         assertThat(order(1000, flood.reversed().iterator()::next)).isEqualTo(1000);
+    }
+
+    @Test
+    void theEvidenceAgainstManyForgersDoesNotMakeABlockTooLongForAnArchive() {
+        var large = new Town(200, Genesis.Discipline.OFF);
+        Ledger ofLarge = large.open();
+        Item[] items = new Item[60];
+        Arrays.fill(
+                items,
+                large.action(MEMBER, Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]))
+                        .toItem());
+        List<Evidence> evidence = IntStream.range(0, 66)
+                .mapToObj(seat -> large.event(ofLarge.roster(), seat, 0, items))
+                .<Evidence>map(event -> new Evidence.Forgery(event.signedHeader(), event.payload()))
+                .toList();
+
+        ofLarge.certify(
+                Town.certified(large.apply(ofLarge, List.of(new CheckedEvent(Hash.ZERO, 0, List.of(), evidence)))));
+
+        assertThat(ofLarge.governance().convictions()).hasSizeGreaterThan(20);
+        assertThat(ofLarge.blocks(1, 1).getFirst().body()).hasSizeLessThan(ArchiveReader.MAX_READ_BYTES / 2);
     }
 
     /** Gives how many took a position. */
