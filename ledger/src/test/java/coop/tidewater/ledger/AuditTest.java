@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
@@ -83,6 +85,34 @@ class AuditTest {
                 1,
                 Account.member(Town.keyOf(1).publicKey(), 7, 1).bytes())));
         assertThatThrownBy(this::audit).hasMessageContaining("the state at position 12 is not the certified one");
+    }
+
+    /** Its checkpoint is from before the erasure, and the page that it fetched from after. */
+    @Test
+    void aNodeThatCameBackJustBeforeAnErasurePasses() {
+        certify(List.of());
+        certify(List.of(town.action(3, Town.erasure(ledger, 7))));
+        var disk = new MemoryStore();
+        Ledger back = Ledger.open(town.genesis, disk);
+        back.restore(ledger.snapshots().getFirst(), List.of());
+        while (back.isRestoring()) {
+            fetch(back, back.takeShortfall().pieces());
+        }
+        fetch(back, back.takeShortfall().pieces());
+        Block erasing = ledger.blocks(7, 1).getFirst();
+        back.replay(erasing);
+        back.certify(erasing.certified());
+        fetch(back, back.takeShortfall().pieces());
+        back.sync();
+        assertThat(back.arrears().lacksPosts()).isFalse();
+
+        assertThat(Audit.of(Ledger.openAtCheckpoint(town.genesis, disk), Optional.empty())
+                        .blocks())
+                .isOne();
+    }
+
+    private void fetch(Ledger back, List<PieceId> pieces) {
+        pieces.forEach(id -> back.take(id, ledger.piece(id).orElseThrow()));
     }
 
     private void certify(List<Action> actions) {
