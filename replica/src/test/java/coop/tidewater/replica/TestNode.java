@@ -30,6 +30,10 @@ public final class TestNode implements Clock {
     public record Sent(int peer, Message message) {}
 
     public final List<Sent> sent = new ArrayList<>();
+
+    /** The names of all other effects. */
+    public final List<String> called = new ArrayList<>();
+
     public final Counters counters = new Counters();
     public final Reputation reputation = new Reputation(this, counters);
     public final Effects effects = (Effects) Proxy.newProxyInstance(
@@ -37,7 +41,7 @@ public final class TestNode implements Clock {
             new Class<?>[] {Effects.class},
             (_, method, arguments) -> method.getName().equals("send")
                     ? sent.add(new Sent((int) arguments[0], (Message) arguments[1]))
-                    : null);
+                    : called.add(method.getName()));
     public final SendQueue sendQueue = new SendQueue(effects, this);
     public final LinkEstimate link = sendQueue.link();
     public final Roster roster;
