@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.archive.MemoryArchive;
@@ -29,9 +30,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -171,9 +173,31 @@ class LineArchiveTest {
                 .filter(line -> line.number() != StatementLine.NOT_SIGNED)
                 .findFirst()
                 .orElseThrow();
-        assertThat(source.likeliestFor(account, signed.number())
-                        .map(volume -> volume.positionOf(account, signed.number())))
-                .contains(OptionalLong.of(signed.position()));
+        assertThat(source.likelyPositionOf(account, signed.number())).hasValue(signed.position());
+    }
+
+    /** Each read of a far archive takes a round trip, so it must not go through those volumes one after another. */
+    @Test
+    void anActionIsSoughtInAllVolumesThatAreNotFinalAtOnce() {
+        fill(open(), 16);
+        long account = 1;
+        StatementLine signed = linesOf(account).stream()
+                .filter(line -> line.number() != StatementLine.NOT_SIGNED)
+                .findFirst()
+                .orElseThrow();
+        var volumesOpened = new CountDownLatch(4);
+        var far = new ArchivedLines((name, offset, length) -> {
+            if (name.endsWith("index")) {
+                volumesOpened.countDown();
+                assertThatCode(() -> assertThat(volumesOpened.await(1, TimeUnit.MINUTES))
+                                .isTrue())
+                        .doesNotThrowAnyException();
+            }
+            return store.range(name, offset, length);
+        });
+
+        assertThat(far.likelyPositionOf(account, signed.number())).hasValue(signed.position());
+        assertThat(new ArchivedLines(store).likelyPositionOf(account, 1 << 20)).isEmpty();
     }
 
     @Test

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.stream.Gatherers;
 
 /**
  * An archive's lines, as of the moment when this was made. A volume is an index of its parts, and a part is a directory and then its
@@ -29,6 +29,15 @@ public final class ArchivedLines implements LineSource {
 
     private static final int AHEAD_BYTES = 1 << 20;
     private static final int BEHIND_BYTES = 128 << 10;
+
+    /** Of each level below the final there are at most as many as make one of the next. */
+    private static final int MAX_NEWER_VOLUMES =
+            LineCatalogue.FINAL_LEVEL * LineArchive.Shape.STANDARD.volumesPerMerge();
+
+    private static final int VOLUMES_AT_ONCE = 16;
+
+    /** More than a piece of such a volume takes, and little enough that a liar cannot fill a heap with so many at once. */
+    private static final int SHORT_READ_BYTES = 256 << 10;
 
     private final ArchiveReader archive;
     private final LineCatalogue catalogue;
@@ -95,12 +104,30 @@ public final class ArchivedLines implements LineSource {
     }
 
     /**
-     * The volumes that most likely have the action with this number: that in which the account's numbers rose above it, and the next.
-     * Only an action that comes hours after one with a higher number is in neither.
+     * Where the account used this number. Of the final volumes it tries that in which the account's numbers rose above it, and the next;
+     * and then all the newer ones, which have no tables, side by side. It misses only an action that came hours after one with a higher number.
      */
-    public Stream<SortedGroups> likeliestFor(long account, long number) {
-        int found = firstWhere(catalogue.finalVolumes(), 0, account, row -> row.nextNumber() > number);
-        return catalogue.finalVolumes().stream().skip(found).limit(2).map(volume -> open(archive, volume, 0));
+    public OptionalLong likelyPositionOf(long account, long number) {
+        List<LineCatalogue.Volume> finals = catalogue.finalVolumes();
+        int found = firstWhere(finals, 0, account, row -> row.nextNumber() > number);
+        ArchiveReader inShortReads =
+                (name, offset, length) -> archive.range(name, offset, Math.min(length, SHORT_READ_BYTES));
+        return finals.stream()
+                .skip(found)
+                .limit(2)
+                .flatMapToLong(volume -> open(archive, volume, 0).positionOf(account, number).stream())
+                .boxed()
+                .findFirst()
+                .or(() -> catalogue.volumes().stream()
+                        .skip(finals.size())
+                        .limit(MAX_NEWER_VOLUMES)
+                        .gather(Gatherers.mapConcurrent(
+                                VOLUMES_AT_ONCE,
+                                volume -> open(inShortReads, volume, 0).positionOf(account, number)))
+                        .flatMap(position -> position.stream().boxed())
+                        .findFirst())
+                .map(OptionalLong::of)
+                .orElse(OptionalLong.empty());
     }
 
     /** The test must hold for all rows after the first that passes it. */
