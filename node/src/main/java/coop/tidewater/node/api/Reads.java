@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
@@ -15,6 +16,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Answers from the ledger's newest certified block. It may wait for the disk, so it runs on a pool. */
@@ -24,6 +26,13 @@ final class Reads {
     /** A member who took "already used" for "not applied" would pay twice. */
     static final Problem SKIPPED = new Problem(
             Code.OUTCOME_UNKNOWN, "its number is used, and this node skipped the blocks with the receipt; ask another");
+
+    private static final ArchiveSource TOO_LATE = new ArchiveSource() {
+        @Override
+        public <T> T fromAny(String what, Function<ArchiveReader, T> readAndVerify) {
+            throw new ArchivedException("there is no time left to ask the archives for " + what);
+        }
+    };
 
     private final Ledger ledger;
     private final Host host;
@@ -61,11 +70,8 @@ final class Reads {
         long position = ledger.certified().header().position();
         for (Ticket ticket : turn) {
             if (ticket.request() instanceof Request.Submit taken) {
-                answerOrPassOn(
-                        ticket,
-                        isTooLateForArchives(ticket)
-                                ? SKIPPED
-                                : conclude(Action.of(taken.action().bytes())));
+                Reads inTime = isTooLateForArchives(ticket) ? with(TOO_LATE) : this;
+                answerOrPassOn(ticket, inTime.conclude(Action.of(taken.action().bytes())));
             } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {
@@ -76,7 +82,7 @@ final class Reads {
         }
     }
 
-    /** An archive that hangs must not keep a line of actions from hearing that another node may know. */
+    /** An archive that hangs must not keep a line of actions from hearing what this node knows. */
     private boolean isTooLateForArchives(Ticket ticket) {
         return !archives.equals(ArchiveSource.NONE)
                 && System.nanoTime() - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
@@ -137,25 +143,32 @@ final class Reads {
     Optional<Response> finalWordOn(Action action) {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
         var closed = new Response.Closed(ledger.read(new Query.OfNumber(action.signer(), action.number())));
+        boolean isFillingIn = ledger.isFillingIn();
         return switch (closed.standingOf(action)) {
             case NUMBER_USED, NUMBER_RETIRED ->
                 receipt(action.id())
                         .or(() -> Optional.of(
-                                ledger.mayHaveSkipped(action, oldBlocks) ? byNumber(action, closed) : closed));
+                                ledger.mayHaveSkipped(action, oldBlocks)
+                                        ? byNumber(action, closed, isFillingIn)
+                                        : closed));
             case EXPIRED -> Optional.of(closed);
             case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
         };
     }
 
-    /** Every node may have skipped or pruned the block, so "ask another" is said only if no archive tells who used the number. */
-    private Response byNumber(Action action, Response.Closed closed) {
-        if (archives.equals(ArchiveSource.NONE)) {
+    /**
+     * Every node may have skipped or pruned the block, so the archives are asked who used the number. If none tells, "ask another" is
+     * said only while the block may be on its way here. A released one may be on no node, and the proof is then all there is to give.
+     */
+    private Response byNumber(Action action, Response.Closed closed, boolean isFillingIn) {
+        if (archives.equals(ArchiveSource.NONE)
+                && !ledger.governance().archives().listed().isEmpty()) {
             return SKIPPED;
         }
         if (answer(new Request.EntryOf(action.signer(), action.number())) instanceof Response.Entry entry) {
             return entry.transaction().id().equals(action.id()) ? new Response.Receipted(entry.receipt()) : closed;
         }
-        return SKIPPED;
+        return isFillingIn ? SKIPPED : closed;
     }
 
     private Optional<Response> receipt(Hash actionId) {

@@ -21,6 +21,7 @@ import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.lines.LineArchive;
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
@@ -40,6 +41,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
@@ -48,6 +50,8 @@ import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +60,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -181,6 +186,37 @@ class ArchiveReadsTest {
             Stream.of(honest, liar).forEach(archive -> archive.names().forEach(archive::delete));
             Action other = Action.sign(node.network, 0, ScriptedNode.KEY, 2, new Operation.Transfer(1, 1));
             assertThat(failureOf(asked.submit(other)).code()).isEqualTo(Problem.Code.OUTCOME_UNKNOWN);
+
+            fillIn(restored.ledger);
+            assertThat(failureOf(asked.submit(other)).code()).isEqualTo(Problem.Code.ALREADY_USED);
+        }
+    }
+
+    /** One connection's actions take turns at the archives, and each read of one that hangs takes three seconds: five minutes for these. */
+    @Test
+    void anArchiveThatHangsHoldsUpOnlyTheFirstOfALineOfResubmissions() throws IOException {
+        try (var hanging = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+                var restored = ScriptedNode.keepingLittle();
+                var ofRestored = new LedgerClient(node.network, List.of(restored.api.address()))) {
+            vote(new Change.SetArchive(HONEST, "http://127.0.0.1:" + hanging.getLocalPort()));
+            liar.names().forEach(liar::delete);
+            takeSnapshot(restored.ledger);
+            fillIn(restored.ledger);
+
+            List<CompletableFuture<Receipt>> line = IntStream.range(0, 100)
+                    .mapToObj(number ->
+                            Action.sign(node.network, 0, ScriptedNode.KEY, number, new Operation.Transfer(1, 1)))
+                    .map(ofRestored.nodes().getFirst()::submit)
+                    .toList();
+
+            assertThat(line)
+                    .allSatisfy(answer -> assertThat(failureOf(answer).code()).isEqualTo(Problem.Code.ALREADY_USED));
+        }
+    }
+
+    private void fillIn(Ledger ledger) {
+        for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
+            ledger.keepSkipped(node.ledger.blocks(gap.get().firstHeight(), 1).getFirst());
         }
     }
 

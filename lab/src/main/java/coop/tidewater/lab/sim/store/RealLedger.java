@@ -253,7 +253,7 @@ public final class RealLedger implements NodeLedger {
                 Math.max(
                         ledger.isFillingIn() ? skippedHeight + 1 : 0,
                         Math.max(keptFromHeight(), keptFor(CHECKPOINTS_WITH_RECEIPTS))),
-                ledger.mayHaveSkipped(action, Toll.FREE));
+                ledger.isFillingIn() && ledger.mayHaveSkipped(action, Toll.FREE));
     }
 
     private static ActionStatus verified(Receipt receipt) {
