@@ -316,6 +316,30 @@ class RecoveryTest {
         assertThat(count(4, "snapshots_restored")).isPositive();
     }
 
+    @Test
+    @Tag("long")
+    void anEmptyDiskComesBackThoughTooFewFoundersAreLeftToOfferASnapshot() throws Exception {
+        network.start(0, 1, 2, 3);
+        for (int id = 4; id < 6; id++) {
+            network.admitNode();
+            network.start(id);
+            awaitReady(id);
+        }
+        for (int id = 3; id > 1; id--) {
+            network.removeNode(id);
+            network.kill(id);
+        }
+        network.kill(1);
+        network.wipe(1);
+        payFor(3 * SNAPSHOT_BLOCKS);
+
+        network.start(1);
+        awaitBack(1);
+        assertHoldsEverything(1);
+        network.kill(0);
+        payThrough(1);
+    }
+
     private void startInProcess(int id, Tap tap) {
         inProcess = new Supervisor(NodeConfig.read(network.node(id).configFile()), false, tap, freeBytes::get);
         tender.scheduleWithFixedDelay(inProcess::tend, 0, 50, TimeUnit.MILLISECONDS);

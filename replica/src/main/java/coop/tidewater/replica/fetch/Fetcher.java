@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,7 @@ public final class Fetcher<K> {
     private final Function<K, Predicate<Peer>> holdersOf;
     private final BiConsumer<Peer, K> ask;
     private final Peers peers;
+    private final Supplier<List<Peer>> among;
     private final Reputation reputation;
     private final Clock clock;
     private final RandomGenerator random;
@@ -96,9 +98,24 @@ public final class Fetcher<K> {
                     .thenComparingLong(request -> request.number));
     private long requestsMade;
 
-    /** @param ask sends the peer a request for the item */
+    /**
+     * Among the seated peers.
+     *
+     * @param ask sends the peer a request for the item
+     */
     public Fetcher(
             Policy policy, Function<K, Predicate<Peer>> holdersOf, BiConsumer<Peer, K> ask, Peers peers, Clock clock) {
+        this(policy, holdersOf, ask, peers, peers::seated, clock);
+    }
+
+    public Fetcher(
+            Policy policy,
+            Function<K, Predicate<Peer>> holdersOf,
+            BiConsumer<Peer, K> ask,
+            Peers peers,
+            Supplier<List<Peer>> among,
+            Clock clock) {
+        this.among = among;
         this.policy = policy;
         this.holdersOf = holdersOf;
         this.ask = ask;
@@ -154,7 +171,7 @@ public final class Fetcher<K> {
     public boolean hasRoomFor(K item) {
         Predicate<Peer> holders = holdersOf.apply(item);
         return sources.values().stream().allMatch(source -> source.queued == 0)
-                && peers.seated().stream().anyMatch(holders.and(peer -> hasRoom(peer) && !isSuspect(peer)));
+                && among.get().stream().anyMatch(holders.and(peer -> hasRoom(peer) && !isSuspect(peer)));
     }
 
     /** Whether the peer has been asked for something, and is not overdue. */
@@ -242,11 +259,11 @@ public final class Fetcher<K> {
     private long tryAgain(Request request) {
         Predicate<Peer> holders = holdersOf.apply(request.item);
         for (Predicate<Peer> isFit : List.of(holders.and(peer -> !isSuspect(peer)), holders)) {
-            Peer free = peers.choose(isFit.and(this::hasRoom), this::cost);
+            Peer free = peers.choose(among.get(), isFit.and(this::hasRoom), this::cost);
             if (free != null) {
                 return ask(free, request);
             }
-            Peer busy = peers.choose(isFit, this::cost);
+            Peer busy = peers.choose(among.get(), isFit, this::cost);
             if (busy != null) {
                 return queue(sourceOf(busy), request);
             }
@@ -284,7 +301,7 @@ public final class Fetcher<K> {
 
     /** A long shot. It takes no room and is held against nobody, since the item may not exist. */
     private void askAnyone(K item, Predicate<Peer> isFit) {
-        Peer anyone = peers.choose(isFit, _ -> random.nextDouble());
+        Peer anyone = peers.choose(among.get(), isFit, _ -> random.nextDouble());
         if (anyone != null) {
             send(anyone, item);
         }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The other nodes, by id: what is known of them, and the way to them. */
@@ -25,18 +26,26 @@ public final class Peers {
     /** In random order, so that liars cannot line up in it. */
     private final List<Peer> seated = new ArrayList<>();
 
+    /** Connected, but with no seat in this node's roster. The links may know a later one. */
+    private final List<Peer> unseated = new ArrayList<>();
+
     private @Nullable Peer[] byId = new Peer[0];
 
     /** Of the seated peers, ascending, as of the last sweep. */
     private long[] roundTripsMillis = {};
 
     private Roster roster;
+
+    /** Whose seats say where the network stands: this node's own roster, or a later one that is proved. */
+    private Roster counted;
+
     private final int self;
 
     public Peers(Roster roster, int self, Reputation reputation, SendQueue sendQueue, RandomGenerator random) {
         this.reputation = reputation;
         this.sendQueue = sendQueue;
         this.roster = roster;
+        this.counted = roster;
         this.self = self;
         this.random = random;
     }
@@ -61,12 +70,15 @@ public final class Peers {
 
     public void enter(Roster next) {
         roster = next;
+        counted = counted.epoch() > next.epoch() ? counted : next;
+        unseated.addAll(seated);
         seated.clear();
         for (Seat seat : roster.seats()) {
             if (seat.id() != self && get(seat.id()).isConnected) {
                 seated.add(random.nextInt(seated.size() + 1), get(seat.id()));
             }
         }
+        unseated.removeIf(peer -> roster.creatorOf(peer.id) >= 0);
     }
 
     public Peer get(int id) {
@@ -85,6 +97,8 @@ public final class Peers {
         Peer peer = get(id);
         if (!peer.isConnected && roster.creatorOf(id) >= 0) {
             seated.add(random.nextInt(seated.size() + 1), peer);
+        } else if (!peer.isConnected) {
+            unseated.add(peer);
         }
         peer.isConnected = true;
         peer.key = key;
@@ -97,6 +111,7 @@ public final class Peers {
         peer.isWitness = false;
         peer.unechoedMillis = -1;
         seated.remove(peer);
+        unseated.remove(peer);
     }
 
     public boolean isConnected(int id) {
@@ -106,6 +121,39 @@ public final class Peers {
     /** The connected peers that are in the roster. */
     public List<Peer> seated() {
         return seated;
+    }
+
+    /** Those to ask for what proves itself. Once most seats of this node's roster are gone, any peer will do. */
+    public List<Peer> sources() {
+        return counted.epoch() == roster.epoch() && reachSupermajority()
+                ? seated
+                : connected().toList();
+    }
+
+    private Stream<Peer> connected() {
+        return Stream.concat(seated.stream(), unseated.stream());
+    }
+
+    /** From now on it counts the seats of the newest of these rosters that it is in touch with. Seats of two are never counted together. */
+    public void countAmong(List<Roster> provedLater) {
+        counted = provedLater.reversed().stream()
+                .filter(later -> seatedIn(later).size() + 1 >= later.supermajority())
+                .findFirst()
+                .orElse(roster);
+    }
+
+    /** The connected peers whose word counts for heights and snapshots. */
+    public List<Peer> counted() {
+        return counted.epoch() == roster.epoch() ? seated : seatedIn(counted);
+    }
+
+    /** How many of the {@linkplain #counted() counted} peers can be lying. */
+    public int tolerated() {
+        return counted.tolerated();
+    }
+
+    private List<Peer> seatedIn(Roster any) {
+        return connected().filter(peer -> any.creatorOf(peer.id) >= 0).toList();
     }
 
     public void send(int id, Message message) {
@@ -128,13 +176,14 @@ public final class Peers {
 
     /** A height that more peers claim than can be lying, or -1 if too few have spoken. */
     public long honestHeight() {
-        long[] heights = seated.stream().mapToLong(peer -> peer.height).sorted().toArray();
-        return heights.length > roster.tolerated() ? heights[heights.length - 1 - roster.tolerated()] : -1;
+        long[] heights =
+                counted().stream().mapToLong(peer -> peer.height).sorted().toArray();
+        return heights.length > tolerated() ? heights[heights.length - 1 - tolerated()] : -1;
     }
 
     /** Whether more peers than can be lying have left this node's epoch, whose events they then no longer serve. */
     public boolean haveMovedOn() {
-        return seated.stream().filter(peer -> peer.epoch > roster.epoch()).count() > roster.tolerated();
+        return counted().stream().filter(peer -> peer.epoch > roster.epoch()).count() > tolerated();
     }
 
     /**
@@ -142,12 +191,12 @@ public final class Peers {
      * network has come as far as its own height, but never that it has come no further.
      */
     public boolean haveEnoughClaimedAHeight() {
-        return witnessesFrom(0) + 1 >= roster.supermajority();
+        return witnessesFrom(0) + 1 >= counted.supermajority();
     }
 
     /** How many peers know what they have signed, and claim that height at least. */
     public int witnessesFrom(long height) {
-        return (int) seated.stream()
+        return (int) counted().stream()
                 .filter(peer -> peer.isWitness && peer.height >= height)
                 .count();
     }
@@ -172,10 +221,14 @@ public final class Peers {
 
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
     public @Nullable Peer choose(Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
+        return choose(seated, isFit, cost);
+    }
+
+    public @Nullable Peer choose(List<Peer> among, Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;
-        int first = random.nextInt(Math.max(1, seated.size()));
-        for (int draw = 0, found = 0; draw < seated.size() && found < CANDIDATES; draw++) {
-            Peer peer = seated.get((first + draw) % seated.size());
+        int first = random.nextInt(Math.max(1, among.size()));
+        for (int draw = 0, found = 0; draw < among.size() && found < CANDIDATES; draw++) {
+            Peer peer = among.get((first + draw) % among.size());
             if (isFit.test(peer)) {
                 found++;
                 best = best == null || cost.applyAsDouble(peer) < cost.applyAsDouble(best) ? peer : best;

@@ -37,6 +37,7 @@ public final class Downloader {
                 Downloader::holdersOf,
                 (peer, request) -> peers.send(peer.id, request),
                 peers,
+                peers::sources,
                 clock);
 
         final Slices slices;

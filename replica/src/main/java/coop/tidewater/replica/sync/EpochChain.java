@@ -28,15 +28,22 @@ final class EpochChain {
 
     /** Whether the roster after this block is known. If not, it is fetched. */
     boolean reaches(BlockHeader block) {
-        var next = new Message.AskEpochs(newest().epoch());
-        if (next.fromEpoch() < block.nextEpoch()) {
-            downloader.want(next, 0);
-        }
-        return next.fromEpoch() >= block.nextEpoch();
+        followTo(block.nextEpoch());
+        return newest().epoch() >= block.nextEpoch();
     }
 
-    void sweep() {
-        downloader.cancelIf(request -> request instanceof Message.AskEpochs(long from) && from < newest().epoch());
+    /** Changes of roster prove themselves, so anybody's word is reason enough to ask. */
+    void followTo(long epoch) {
+        if (newest().epoch() < epoch) {
+            downloader.want(new Message.AskEpochs(newest().epoch()), 0);
+        }
+    }
+
+    /** Gives the rosters that are proved so far, the oldest first. */
+    List<Roster> sweep(boolean isNeeded) {
+        long newest = newest().epoch();
+        downloader.cancelIf(request -> request instanceof Message.AskEpochs(long from) && (from < newest || !isNeeded));
+        return changes.stream().map(EpochChange::next).toList();
     }
 
     /** An answer that adds nothing is no better than a forged one, unless another peer's has overtaken it. */
