@@ -13,12 +13,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class Debts {
     /** As much as the quotas let one member post at once. */
-    static final long MAX_BYTES = 8 << 20;
+    static final long MAX_BYTES = 4 << 20;
 
     private static final long FORGIVEN_BYTES_PER_SECOND = MAX_BYTES / 3_600;
 
-    /** A thief who runs up the debt must not silence the owner, so each key still gets one action through in this time. */
+    /** A thief who runs up the debt must not silence the owner, so each key still gets one short action through in this time. */
     private static final long EXCUSED_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** More than any vote. */
+    private static final int MAX_EXCUSED_BYTES = 1 << 10;
 
     private final Map<Long, Long> waitingBytes = new HashMap<>();
     private final Map<Long, Long> wastedBytes = new HashMap<>();
@@ -29,7 +32,9 @@ final class Debts {
     boolean admits(Action action, long nowNanos) {
         Long account = action.signer();
         long debtBytes = waitingBytes.getOrDefault(account, 0L) + wastedBytes.getOrDefault(account, 0L);
-        if (debtBytes >= MAX_BYTES && excusedNanos.putIfAbsent(action.key(), nowNanos) != null) {
+        if (debtBytes >= MAX_BYTES
+                && (action.bytes().length > MAX_EXCUSED_BYTES
+                        || excusedNanos.putIfAbsent(action.key(), nowNanos) != null)) {
             return false;
         }
         add(waitingBytes, account, action.bytes().length);

@@ -45,6 +45,9 @@ final class PinnedTls {
     private static final String[] KEY_EXCHANGES = {"x25519"};
     private static final int MAX_CACHED_SESSIONS = 1;
 
+    /** The JDK sends no session ticket that would last over a week. None is ever used, and {@link Encryption} has no room for one. */
+    private static final int SESSION_SECONDS = 8 * 24 * 60 * 60;
+
     private final SSLContext context;
 
     PinnedTls(SigningKey own, Predicate<PublicKey> isWelcome) {
@@ -52,6 +55,7 @@ final class PinnedTls {
             context = SSLContext.getInstance("TLS");
             context.init(keyManagers(own), new TrustManager[] {new Pins(isWelcome)}, null);
             context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
+            context.getServerSessionContext().setSessionTimeout(SESSION_SECONDS);
             context.getClientSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
         } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
             throw new IllegalStateException("this JDK has no TLS with Ed25519", e);
