@@ -24,6 +24,9 @@ final class Survey {
     private final LedgerClient client;
     private volatile boolean hasDiscovered;
 
+    /** It is asked first, so that a node which hangs costs its time only once. */
+    private volatile int lastGiver;
+
     Survey(LedgerClient client) {
         this.client = client;
     }
@@ -49,11 +52,14 @@ final class Survey {
         }
         List<NodeClient> nodes = client.nodes();
         var doubts = new ArrayList<CompletionException>();
-        for (NodeClient node : nodes) {
+        for (int first = lastGiver, i = 0; i < nodes.size(); i++) {
+            int node = (first + i) % nodes.size();
             try {
-                return Optional.of(request.apply(node)
+                T given = request.apply(nodes.get(node))
                         .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS)
-                        .join());
+                        .join();
+                lastGiver = node;
+                return Optional.of(given);
             } catch (CompletionException e) {
                 if (!saysItIsLacking(e)) {
                     doubts.add(e);

@@ -16,12 +16,16 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -93,6 +97,27 @@ class ArchiveFaultsTest extends WithAnArchive {
         assertThat(new String(client.blocks(1).join().getFirst().body(), ISO_8859_1))
                 .doesNotContain(text);
         assertThat(archive.names()).noneMatch(name -> new String(archive.bytesOf(name), ISO_8859_1).contains(text));
+    }
+
+    @Test
+    void blocksAreAttestedToWhileAPageIsStillOnItsWay() throws Exception {
+        start(new ScriptedNode());
+        listTheArchive();
+        postPages(1, Post.NONE);
+        passTo(Segment.BLOCKS);
+        var mayWritePages = new CompletableFuture<Void>();
+        archive.onWrite = name -> {
+            if (name.startsWith("posts/")) {
+                mayWritePages.join();
+            }
+        };
+        var signed = new CompletableFuture<Action>();
+        var attester = new Archiver.Attester(ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, signed::complete);
+        closedAfterwards(new Archiver(archive, Optional.empty(), client, Optional.of(attester)).start());
+        closedAfterwards(() -> mayWritePages.complete(null));
+
+        assertThat(signed.get(60, TimeUnit.SECONDS).operation())
+                .isEqualTo(new Operation.Attest(new Reach(Segment.BLOCKS, 0)));
     }
 
     private static void fail(String why) {

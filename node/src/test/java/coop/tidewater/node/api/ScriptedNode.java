@@ -148,7 +148,7 @@ final class ScriptedNode implements Host, AutoCloseable {
         return NodeKeys.fromPhrase("node " + id);
     }
 
-    private static SigningKey operatorKey(int id) {
+    static SigningKey operatorKey(int id) {
         return NodeKeys.fromPhrase("operator " + id).nodeKey();
     }
 
