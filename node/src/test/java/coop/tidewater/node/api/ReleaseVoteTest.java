@@ -30,10 +30,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a vote to release, an archive leaves out only what is lost, and all the rest is as good as ever. */
 class ReleaseVoteTest extends WithAnArchive {
@@ -264,6 +266,37 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThat(client.entryOf(0, 3).join().receipt().block().header().height())
                 .isEqualTo(3 * SEGMENT + 1);
         assertThat(audit().linesHeight()).isEqualTo(4 * SEGMENT);
+    }
+
+    /** Every block since the vote can be had, here from a seed. But the only node that had their lines has been replaced. */
+    @Test
+    @ExpectedToFail(
+            value = "archive-1: nothing tells where the accounts' lines had got to at the vote",
+            withExceptions = CompletionException.class)
+    void theFirstArchiveMayComeAfterAVoteAndNewDisks() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        passTo(SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        pay();
+        passTo(2 * SEGMENT);
+        var blocks = new Store();
+        new Archiver(blocks, Optional.empty(), client, Optional.empty()).catchUp();
+        ScriptedNode restored = closedAfterwards(ScriptedNode.keepingLittle());
+        restored.ledger.restore(node.ledger.snapshots().getFirst(), List.of());
+        while (restored.ledger.isRestoring()) {
+            restored.ledger
+                    .takeShortfall()
+                    .pieces()
+                    .forEach(
+                            id -> restored.ledger.take(id, node.ledger.piece(id).orElseThrow()));
+        }
+
+        var archiver = new Archiver(archive, Optional.of(blocks), clientOf(restored), Optional.empty());
+        archiver.catchUp();
+
+        assertThat(archiver.held().height()).isEqualTo(2 * SEGMENT);
     }
 
     /** The archive took the first page early, and lost the second to a vote. The other 1,022 came later. */
