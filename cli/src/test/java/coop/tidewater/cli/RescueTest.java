@@ -28,7 +28,7 @@ class RescueTest {
 
     private final Path folder;
     private final SevenCoops coops;
-    private String restart = "";
+    private String plan = "";
 
     RescueTest(@TempDir Path folder) throws IOException {
         this.folder = folder;
@@ -62,8 +62,11 @@ class RescueTest {
         assertThat(coops.fails(0, step("plan", 0))).contains("6.offer is passed over", "[6] have not offered");
         each("offer", 6);
         plan();
-        assertThat(coops.fails(0, step("sign", 0).replace(restart, Hash.ZERO.toString())))
-                .contains("another restart");
+        assertThat(coops.fails(0, step("endorse", 0).replace(plan, Hash.ZERO.toString())))
+                .contains("another hash");
+        each("endorse", ALL);
+        assertThat(coops.fails(0, step("sign", 0).replace(plan, Hash.ZERO.toString())))
+                .contains("another hash");
         each("sign", SURVIVORS);
         assertThat(coops.fails(0, step("finish", 0))).contains("only 4 have signed, and 5 are needed");
         each("sign", 4);
@@ -117,8 +120,13 @@ class RescueTest {
                 .toBytes();
         Files.write(
                 folder.resolve("rescue/99.offer"),
-                new Encoder().bytes(bare).raw(new byte[Signature.BYTES]).toBytes());
+                new Encoder()
+                        .bytes(bare)
+                        .bytes(new byte[0])
+                        .raw(new byte[Signature.BYTES])
+                        .toBytes());
         assertThat(plan()).containsPattern("saves [1-9]\\d* blocks");
+        each("endorse", ALL);
         each("sign", ALL);
         each("finish", ALL);
         coops.start(ALL);
@@ -135,7 +143,7 @@ class RescueTest {
 
     private String plan() {
         String said = coops.run(0, step("plan", 0)).strip();
-        restart = said.substring(said.lastIndexOf(' ') + 1);
+        plan = said.substring(said.lastIndexOf(' ') + 1);
         return said;
     }
 
@@ -147,6 +155,6 @@ class RescueTest {
 
     private String step(String name, int id) {
         return "rescue " + name + " " + coops.node(id).configFile() + " @rescue"
-                + (name.equals("sign") ? " --restart " + restart : "");
+                + (List.of("offer", "plan").contains(name) ? "" : " --plan " + plan);
     }
 }

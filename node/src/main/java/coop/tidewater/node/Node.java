@@ -101,6 +101,8 @@ public final class Node implements AutoCloseable {
         stopwatch.lap("Java");
         Warmup warmup = Warmup.begin();
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
+        // From here on, nothing that it has said towards a rescue is its last word.
+        data.remove(DataFolder.RescueFile.NOTES);
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
         Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
         keep(recovery.disk());

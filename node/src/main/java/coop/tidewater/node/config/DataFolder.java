@@ -1,5 +1,6 @@
 package coop.tidewater.node.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,6 +18,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -230,6 +232,32 @@ public final class DataFolder implements Closeable {
         write("halted", reason + "\n");
     }
 
+    /** What a rescue keeps between its steps. */
+    public enum RescueFile {
+        NOTES("rescue-notes"),
+        SIGNED_PLAN("rescue-plan");
+
+        private final String fileName;
+
+        RescueFile(String fileName) {
+            this.fileName = fileName;
+        }
+    }
+
+    public Optional<byte[]> read(RescueFile file) throws IOException {
+        return has(file.fileName) ? Optional.of(Files.readAllBytes(folder.resolve(file.fileName))) : Optional.empty();
+    }
+
+    public void write(RescueFile file, byte[] contents) throws IOException {
+        write(file.fileName, contents);
+    }
+
+    public void remove(RescueFile file) throws IOException {
+        if (Files.deleteIfExists(folder.resolve(file.fileName))) {
+            FolderDisk.syncFolder(folder);
+        }
+    }
+
     private boolean has(String name) {
         return Files.exists(folder.resolve(name));
     }
@@ -239,9 +267,13 @@ public final class DataFolder implements Closeable {
     }
 
     private void write(String name, String text) throws IOException {
+        write(name, text.getBytes(UTF_8));
+    }
+
+    private void write(String name, byte[] contents) throws IOException {
         Path draft = folder.resolve(name + ".new");
         Files.deleteIfExists(draft);
-        Files.writeString(draft, text, CREATE, WRITE, SYNC);
+        Files.write(draft, contents, CREATE, WRITE, SYNC);
         Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         FolderDisk.syncFolder(folder);
     }

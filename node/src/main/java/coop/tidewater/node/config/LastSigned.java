@@ -123,12 +123,19 @@ public final class LastSigned {
         return restart.firstEpoch;
     }
 
-    /**
-     * To be called before the key signs a restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters.
-     *
-     * @throws SetupException if it has signed in that epoch or a later one, or another restart
-     */
+    public boolean hasSignedRestart(Hash block) {
+        return restart.block.equals(block);
+    }
+
+    /** To be called before the key signs a restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters. */
     public void restartAt(long firstEpoch, Hash block) throws IOException {
+        requireMayRestartAt(firstEpoch, block);
+        restart = new Restart(firstEpoch, block);
+        write(Place.NOTHING);
+    }
+
+    /** @throws SetupException if it has signed in that epoch or a later one, or another restart */
+    public void requireMayRestartAt(long firstEpoch, Hash block) {
         var next = new Restart(firstEpoch, block);
         if (place != null && place.epoch >= firstEpoch) {
             throw new SetupException(
@@ -138,8 +145,6 @@ public final class LastSigned {
             throw new SetupException(
                     "this node has signed another restart, " + restart.block + ", and signs only once");
         }
-        restart = next;
-        write(Place.NOTHING);
     }
 
     private void write(Place next) throws IOException {

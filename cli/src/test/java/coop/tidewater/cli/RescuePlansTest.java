@@ -1,0 +1,357 @@
+package coop.tidewater.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.node.Node;
+import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
+ * one lies, and owns the shared folder. So one honest disk holds that post, and the other three are a supermajority.
+ */
+@Timeout(200)
+class RescuePlansTest {
+    private static final int STALE = 0;
+    private static final int EMPTIED = 1;
+    private static final int BEST = 2;
+    private static final int LIAR = 3;
+    private static final int[] ALL = {STALE, EMPTIED, BEST, LIAR};
+    private static final int[] HONEST = {STALE, EMPTIED, BEST};
+    private static final int[] BUT_THE_BEST = {STALE, EMPTIED, LIAR};
+    private static final String POST = "TheBeansAreUp";
+
+    /** Each test has a copy of it. */
+    private static Path wreck;
+
+    private static String drilledPlan;
+
+    private final Path folder;
+    private final Terminal terminal;
+    private String plan = "";
+    private String without = "";
+
+    RescuePlansTest(@TempDir Path folder) {
+        this.folder = folder;
+        terminal = new Terminal(folder);
+    }
+
+    @BeforeAll
+    @Timeout(300)
+    static void loseADisk(@TempDir Path folder) throws IOException {
+        var coops = new RescuePlansTest(folder);
+        new DemoNetwork(new Wallet(folder.resolve("net")), Duration.ZERO).found(Terminal.freePorts(ALL.length));
+        coops.whileRunning("pay bob 1 --as alice", ALL);
+        // A drill, which stops short of signing.
+        coops.each("offer", ALL);
+        coops.plan(BEST);
+        coops.each("endorse", ALL);
+        drilledPlan = coops.plan;
+        Files.move(folder.resolve("rescue"), folder.resolve("drill"));
+
+        coops.whileRunning("space post 0 " + POST + " --as alice", EMPTIED, BEST, LIAR);
+        Files.delete(coops.node(EMPTIED).lastSigned().file());
+        coops.loseState(EMPTIED);
+        // The liar makes out that it is stale too.
+        Files.move(coops.node(LIAR).data(), folder.resolve("hidden-data"));
+        coops.lendLedger(coops.node(STALE).data(), LIAR);
+        wreck = folder;
+    }
+
+    @BeforeEach
+    void copyTheWreck() throws IOException {
+        copy(wreck, folder);
+    }
+
+    @Test
+    void aPlanThatLeavesOutAnOfferInTheFolderIsNotEndorsed() throws IOException {
+        each("offer", ALL);
+        planWithTheBestOfferHidden();
+
+        without = "";
+        assertThat(fails("endorse", STALE)).contains("goes without the nodes [2]");
+        without = "2";
+        assertThat(fails("endorse", STALE)).contains("would lose block");
+        assertThat(fails("endorse", EMPTIED)).contains("would lose block");
+        assertNobodySigns();
+    }
+
+    @Test
+    void norIfThatOfferOnlyDecidesItsLastBlocks() throws IOException {
+        lendLedger(node(STALE).data(), BEST);
+        each("offer", ALL);
+        planWithTheBestOfferHidden();
+
+        assertThat(fails("endorse", STALE)).contains("decides more than the plan saves");
+        assertNobodySigns();
+    }
+
+    @Test
+    void aPlanThatNamesAnOfferAndLacksWhatIsInItIsNotSigned() throws IOException {
+        each("offer", ALL);
+        plan(BEST);
+        byte[] whole = Files.readAllBytes(shared("plan"));
+        planWithTheBestOfferHidden();
+        byte[] thin = Files.readAllBytes(shared("plan"));
+        byte[] forged = new Encoder()
+                .raw(Arrays.copyOf(thin, startOfOffers(thin)))
+                .raw(Arrays.copyOfRange(whole, startOfOffers(whole), whole.length))
+                .toBytes();
+        Files.write(shared("plan"), forged);
+        Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
+        plan = Hash.of(new Encoder()
+                        .text("commons/rescue-plan/1")
+                        .raw(network.bytes())
+                        .raw(forged))
+                .toString();
+        without = "";
+
+        each("endorse", BUT_THE_BEST);
+        assertThat(fails("endorse", BEST)).contains("would lose block");
+        assertThat(fails("sign", STALE)).contains("[2] have not endorsed");
+        assertNobodySigns();
+    }
+
+    @Test
+    void anEarlierOfferDoesNotPassForANodesLastWord() throws IOException {
+        each("offer", ALL);
+        Files.copy(folder.resolve("drill/2.offer"), shared("2.offer"), REPLACE_EXISTING);
+        plan(STALE);
+        each("endorse", BUT_THE_BEST);
+        Files.copy(folder.resolve("drill/2.endorsed"), shared("2.endorsed"));
+
+        assertThat(fails("endorse", BEST)).contains("not made from a new offer");
+        assertThat(fails("sign", STALE)).contains("[2] have not endorsed");
+        assertNobodySigns();
+    }
+
+    @Test
+    void norAPlanThatAllEndorsedOnThatOccasion() throws IOException {
+        each("offer", STALE);
+        copy(folder.resolve("drill"), folder.resolve("rescue"));
+        plan = drilledPlan;
+
+        for (int id : HONEST) {
+            assertThat(fails("endorse", id)).contains("not made from a new offer");
+        }
+        assertNobodySigns();
+    }
+
+    @Test
+    void aPlanIsReplacedAtNoCostUntilSomebodySignsAndNobodyGoesBackToIt() throws IOException {
+        endorseAPlanWithoutTheBest();
+        String first = plan;
+        copy(folder.resolve("rescue"), folder.resolve("first"));
+
+        each("offer", BEST);
+        assertThat(fails("sign", STALE)).contains("would lose block");
+        without = "";
+        plan(BEST);
+        assertThat(fails("endorse", STALE)).contains("not made from a new offer");
+        each("offer", ALL);
+        plan(BEST);
+        each("endorse", ALL);
+        String second = plan;
+        Files.move(folder.resolve("rescue"), folder.resolve("second"));
+
+        Files.move(folder.resolve("first"), folder.resolve("rescue"));
+        plan = first;
+        without = "2";
+        fails("endorse", EMPTIED);
+        assertNobodySigns();
+
+        copy(folder.resolve("second"), folder.resolve("rescue"));
+        plan = second;
+        each("sign", HONEST);
+        each("finish", ALL);
+    }
+
+    /** The operators have gone without a disk that then turns up, so what only it holds is lost. But the network goes on. */
+    @Test
+    void onceOneHasSignedNoOtherRestartIsSignedAndThatOneStillCanBe() throws IOException {
+        endorseAPlanWithoutTheBest();
+        each("sign", STALE, LIAR);
+        Folders.delete(folder.resolve("rescue"));
+
+        each("offer", ALL);
+        without = "";
+        plan(BEST);
+        each("endorse", EMPTIED, BEST);
+        assertThat(fails("endorse", STALE)).contains("has signed another restart");
+        assertNobodySigns();
+
+        each("offer", EMPTIED);
+        without = "2";
+        assertThat(plan(STALE)).contains("the same one again");
+        assertThat(fails("endorse", EMPTIED)).contains("would lose block");
+        Files.delete(shared("2.offer"));
+        each("endorse", BUT_THE_BEST);
+        each("sign", BUT_THE_BEST);
+        each("finish", BUT_THE_BEST);
+        assertThat(fails("finish", BEST)).contains("which the restart has lost");
+    }
+
+    @Test
+    void nobodySignsUnlessMoreThanCanBeLyingHaveWorkedThePlanOut() throws IOException {
+        loseState(STALE);
+        loseState(LIAR);
+        each("offer", ALL);
+        plan(BEST);
+        each("endorse", ALL);
+        assertThat(fails("sign", BEST)).contains("fewer than 2 nodes have a current state");
+
+        lendLedger(node(BEST).data(), STALE);
+        each("endorse", STALE);
+        each("sign", HONEST);
+    }
+
+    /** It has the certificates of blocks that the plan has as only decided. */
+    @Test
+    void anOfferThatComesAfterThePlanKeepsNobodyFromTakingTheRestartIn() throws IOException {
+        leaveTheLastCertificatesToTheLiar();
+        each("offer", HONEST);
+        without = "3";
+        assertThat(plan(STALE)).containsPattern("saves [1-9]");
+        each("offer", LIAR);
+        each("endorse", HONEST);
+        each("sign", HONEST);
+
+        for (int id : List.of(STALE, BEST, LIAR, BEST)) {
+            assertThat(succeeds("finish", id)).contains("Start the node.");
+        }
+    }
+
+    /** The liar offers the post's block, which holds no text, and is not heard of again. The text is in the best disk's log. */
+    @Test
+    void aPostThatHasAReceiptKeepsItsText() throws IOException {
+        leaveTheLastCertificatesToTheLiar();
+        each("offer", ALL);
+        without = "3";
+        plan(STALE);
+        each("endorse", HONEST);
+        each("sign", HONEST);
+        each("finish", HONEST);
+
+        assertThat(whileRunning("space read 0", HONEST)).contains(POST);
+    }
+
+    private void leaveTheLastCertificatesToTheLiar() throws IOException {
+        lendLedger(folder.resolve("hidden-data"), LIAR);
+        lendLedger(node(STALE).data(), BEST);
+    }
+
+    private void endorseAPlanWithoutTheBest() {
+        each("offer", BUT_THE_BEST);
+        without = "2";
+        plan(STALE);
+        each("endorse", BUT_THE_BEST);
+    }
+
+    /** No check in the command binds a liar. */
+    private void planWithTheBestOfferHidden() throws IOException {
+        Path hidden = Files.move(shared("2.offer"), folder.resolve("hidden-offer"));
+        without = "2";
+        plan(LIAR);
+        Files.move(hidden, shared("2.offer"));
+    }
+
+    private void assertNobodySigns() {
+        for (int id : HONEST) {
+            assertThat(fails("sign", id)).contains("nothing was signed");
+        }
+    }
+
+    private static int startOfOffers(byte[] plan) {
+        var in = new Decoder(plan);
+        in.bytes(Integer.MAX_VALUE);
+        in.list(Integer.MAX_VALUE, BlockHeader::decode);
+        return in.position();
+    }
+
+    private String plan(int id) {
+        String said = succeeds("plan", id).strip();
+        plan = said.substring(said.lastIndexOf(' ') + 1);
+        return said;
+    }
+
+    private void each(String step, int... ids) {
+        Arrays.stream(ids).forEach(id -> succeeds(step, id));
+    }
+
+    private String succeeds(String step, int id) {
+        return terminal.succeeds("net", line(step, id));
+    }
+
+    private String fails(String step, int id) {
+        return terminal.fails("net", line(step, id));
+    }
+
+    private String line(String step, int id) {
+        return "rescue " + step + " " + node(id).configFile() + " @rescue"
+                + (step.matches("endorse|sign|finish") ? " --plan " + plan : "")
+                + (step.matches("plan|endorse") && !without.isEmpty() ? " --without " + without : "");
+    }
+
+    private String whileRunning(String command, int... ids) {
+        List<Node> running = Arrays.stream(ids)
+                .mapToObj(id -> Node.start(NodeConfig.read(node(id).configFile()), false))
+                .toList();
+        try {
+            return terminal.succeeds("net", command + " --timeout 120");
+        } finally {
+            running.forEach(Node::close);
+        }
+    }
+
+    /** Even the founding state, from which a young network's blocks could all be worked out. */
+    private void loseState(int id) throws IOException {
+        Folders.delete(node(id).data());
+        Path config = node(id).configFile();
+        Files.writeString(config, Files.readString(config).replaceAll("(?m)^founding-state.*", ""));
+    }
+
+    private void lendLedger(Path data, int to) throws IOException {
+        Path ledger = Files.createDirectories(node(to).data().resolve("ledger"));
+        Folders.delete(ledger);
+        copy(data.resolve("ledger"), ledger);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path copy = to.resolve(from.relativize(file));
+                Files.createDirectories(copy.getParent());
+                Files.copy(file, copy, REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private Path shared(String name) {
+        return folder.resolve("rescue").resolve(name);
+    }
+
+    private NodeFolder node(int id) {
+        return new NetworkFolder(folder.resolve("net")).node(id);
+    }
+}

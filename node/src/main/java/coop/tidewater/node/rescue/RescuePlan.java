@@ -1,0 +1,70 @@
+package coop.tidewater.node.rescue;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What one node has found, and the blocks that follow from it.
+ *
+ * @param headers the last is the restart
+ * @param offers by id, the digest of the offer of each node that takes part
+ */
+record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, Hash> offers) {
+    private static final String DOMAIN = "commons/rescue-plan/1";
+
+    RescuePlan {
+        require(!headers.isEmpty() && headers.getLast().endsEpoch(), "the plan does not end in a restart");
+    }
+
+    BlockHeader restart() {
+        return headers.getLast();
+    }
+
+    /** What the operators agree on. It covers all of the plan. */
+    Hash hash(Hash network) {
+        var out = new Encoder().text(DOMAIN);
+        network.encode(out);
+        encode(out);
+        return Hash.of(out);
+    }
+
+    List<Seat> takingPart(Roster roster) {
+        return roster.seats().stream()
+                .filter(seat -> offers.containsKey(seat.id()))
+                .toList();
+    }
+
+    List<Integer> leftOut(Roster roster) {
+        return roster.seats().stream()
+                .map(Seat::id)
+                .filter(id -> !offers.containsKey(id))
+                .toList();
+    }
+
+    static RescuePlan decode(Decoder in) {
+        byte[] remains = in.bytes(Integer.MAX_VALUE);
+        List<BlockHeader> headers = in.list(Integer.MAX_VALUE, BlockHeader::decode);
+        var offers = new TreeMap<Integer, Hash>();
+        in.list(Integer.MAX_VALUE, from -> Map.entry(from.varint(Integer.MAX_VALUE), Hash.decode(from)))
+                .forEach(offer -> offers.put(offer.getKey(), offer.getValue()));
+        return new RescuePlan(remains, headers, offers);
+    }
+
+    void encode(Encoder out) {
+        out.bytes(remains)
+                .list(headers, BlockHeader::encode)
+                .list(
+                        List.copyOf(offers.entrySet()),
+                        (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())));
+    }
+}
