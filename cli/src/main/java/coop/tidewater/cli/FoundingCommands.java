@@ -104,7 +104,7 @@ final class FoundingCommands {
                             + " and do not run this command. If it is gone for good, add --new-node-key");
             Files.createDirectories(node.path());
             NodeKeys.generate().write(node.keyFile());
-            home.say("Made a new node key, " + node.keyFile() + ".");
+            home.say("Made a new node key, " + node.keyFile() + ". Back it up: no earlier backup can stand in for it.");
         }
         NodeKeys keys = NodeKeys.read(node.keyFile());
         var seat = new Seat(

@@ -10,6 +10,7 @@ import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
  * one lies, and owns the shared folder. So one honest disk holds that post, and the other three are a supermajority.
  */
-@Timeout(200)
+@Tag("long")
+@Timeout(300)
 class RescuePlansTest {
     private static final int STALE = 0;
     private static final int EMPTIED = 1;
@@ -40,6 +43,7 @@ class RescuePlansTest {
     private static final int[] ALL = {STALE, EMPTIED, BEST, LIAR};
     private static final int[] HONEST = {STALE, EMPTIED, BEST};
     private static final int[] BUT_THE_BEST = {STALE, EMPTIED, LIAR};
+    private static final String PAY = "pay bob 1 --as alice";
     private static final String POST = "TheBeansAreUp";
 
     /** Each test has a copy of it. */
@@ -62,7 +66,7 @@ class RescuePlansTest {
     static void loseADisk(@TempDir Path folder) throws IOException {
         var coops = new RescuePlansTest(folder);
         new DemoNetwork(new Wallet(folder.resolve("net")), Duration.ZERO).found(Terminal.freePorts(ALL.length));
-        coops.whileRunning("pay bob 1 --as alice", ALL);
+        coops.whileRunning(List.of(PAY), ALL);
         // A drill, which stops short of signing.
         coops.each("offer", ALL);
         coops.plan(BEST);
@@ -70,7 +74,7 @@ class RescuePlansTest {
         drilledPlan = coops.plan;
         Files.move(folder.resolve("rescue"), folder.resolve("drill"));
 
-        coops.whileRunning("space post 0 " + POST + " --as alice", EMPTIED, BEST, LIAR);
+        coops.whileRunning(List.of("space post 0 " + POST + " --as alice"), EMPTIED, BEST, LIAR);
         Files.delete(coops.node(EMPTIED).lastSigned().file());
         coops.loseState(EMPTIED);
         // The liar makes out that it is stale too.
@@ -226,6 +230,23 @@ class RescuePlansTest {
         each("sign", HONEST);
     }
 
+    /** Or the others would give up their epoch for a restart that can never have enough signatures. */
+    @Test
+    void keysThatDoNotHoldTheirSeatAreFoundOutBeforeAnybodySigns() throws IOException {
+        Files.delete(node(EMPTIED).keyFile());
+        NodeKeys.generate().write(node(EMPTIED).keyFile());
+        each("offer", HONEST);
+
+        without = "3";
+        assertThat(fails("plan", BEST)).contains("[1] have not offered with their seats' keys");
+        without = "1,3";
+        assertThat(fails("plan", BEST)).contains("only 2 nodes of epoch 0 would take part");
+        each("offer", LIAR);
+        without = "1";
+        plan(BEST);
+        assertThat(fails("endorse", EMPTIED)).contains("not the keys of seat 1");
+    }
+
     /** It has the certificates of blocks that the plan has as only decided. */
     @Test
     void anOfferThatComesAfterThePlanKeepsNobodyFromTakingTheRestartIn() throws IOException {
@@ -253,7 +274,7 @@ class RescuePlansTest {
         each("sign", HONEST);
         each("finish", HONEST);
 
-        assertThat(whileRunning("space read 0", HONEST)).contains(POST);
+        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {
@@ -313,12 +334,16 @@ class RescuePlansTest {
                 + (step.matches("plan|endorse") && !without.isEmpty() ? " --without " + without : "");
     }
 
-    private String whileRunning(String command, int... ids) {
+    /** Returns what the last command said. */
+    private String whileRunning(List<String> commands, int... ids) {
         List<Node> running = Arrays.stream(ids)
                 .mapToObj(id -> Node.start(NodeConfig.read(node(id).configFile()), false))
                 .toList();
         try {
-            return terminal.succeeds("net", command + " --timeout 120");
+            return commands.stream()
+                    .map(command -> terminal.succeeds("net", command + " --timeout 120"))
+                    .toList()
+                    .getLast();
         } finally {
             running.forEach(Node::close);
         }
