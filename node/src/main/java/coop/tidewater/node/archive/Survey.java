@@ -7,6 +7,7 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ import java.util.function.LongPredicate;
  * nor any archive has it. A node that is down, starting or busy has said no such thing.
  */
 final class Survey {
+    private static final Duration PROMPT = Duration.ofSeconds(1);
+
     private final LedgerClient client;
     private volatile boolean hasDiscovered;
 
@@ -70,6 +73,16 @@ final class Survey {
             throw doubts.getFirst();
         }
         return Optional.empty();
+    }
+
+    /** Whether every node can have had its say just now. One that is down has not, nor one whose link is full of pages. */
+    boolean doAllAnswer() {
+        return client.nodes().stream()
+                .allMatch(node -> node.status()
+                        .thenApply(status -> status.node().isServing())
+                        .orTimeout(PROMPT.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> false)
+                        .join());
     }
 
     static boolean saysItIsLacking(CompletionException failure) {

@@ -12,6 +12,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
@@ -118,6 +119,22 @@ class ArchiveFaultsTest extends WithAnArchive {
 
         assertThat(signed.get(60, TimeUnit.SECONDS).operation())
                 .isEqualTo(new Operation.Attest(new Reach(Segment.BLOCKS, 0)));
+    }
+
+    @Test
+    void aPostWhoseTextIsLostIsNamedAndCanBeErasedAndTheArchiveThenGoesOn() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        postPages(4, 7);
+        passTo(Segment.BLOCKS);
+        Archiver archiver = newArchiver();
+        assertThatThrownBy(archiver::catchUp).hasMessageContaining("post 7");
+
+        var erasure = node.sign(0, client.erasureOf(7).join());
+        assertThat(node.order(List.of(erasure)).outcome(0).verdict()).isEqualTo(Verdict.DONE);
+
+        archiver.catchUp();
+        assertThat(archiver.held().pages()).isEqualTo(4);
     }
 
     private static void fail(String why) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.Segment;
@@ -178,6 +180,22 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThatThrownBy(this::audit).hasMessageContaining("the blocks from 449");
         archive.delete("waiver");
         assertThatThrownBy(this::audit).hasMessageContaining("no vote has let go");
+    }
+
+    @Test
+    void linesAreNotGivenUpWhileANodeThatMayHaveThemIsSilent() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        passTo(SEGMENT - 5);
+        vote(new Change.ReleaseHistory());
+        passTo(2 * SEGMENT);
+        client = closedAfterwards(new LedgerClient(
+                node.network,
+                List.of(node.api.address(), FreePorts.next().resolve()),
+                Patience.STANDARD.givingUpAfter(Duration.ofSeconds(2))));
+
+        assertThatThrownBy(this::caughtUp).hasMessageContaining("the lines of account");
+        assertThat(archive.names()).contains(Segment.nameOf(1)).doesNotContain("lines/catalogue");
     }
 
     @Test
