@@ -194,7 +194,7 @@ export const records = {
   }),
 };
 
-const PHASES = ['starting', 'catching up', 'serving', 'halted', 'filling in'];
+const PHASES = ['starting', 'catching up', 'serving', 'halted', 'filling in', 'stalled'];
 
 const PROBLEMS = [
   'malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'expired', 'already-used',

@@ -55,7 +55,7 @@ record Metrics(PrometheusRegistry registry) {
                 () -> host.status().isServing() ? 1 : 0);
         gauge(
                 "commons_back",
-                "1 if the node also has its copy of every block and post that is not released",
+                "1 if the node also gets new blocks, and has its copy of every block and post that is not released",
                 () -> host.status().isBack() ? 1 : 0);
         gauge(
                 "commons_roster_size",

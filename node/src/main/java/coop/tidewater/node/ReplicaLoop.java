@@ -8,6 +8,7 @@ import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.wire.Message;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaLoop implements Mesh.Listener {
     /** After this many inputs, timers get their turn and messages go out. */
     private static final int MAX_INPUTS_PER_TICK = 64;
+
+    /** Even an idle network makes a block every few seconds. Clients take an answer of this age for out of date. */
+    static final Duration STALLED_AFTER = Duration.ofSeconds(30);
 
     private static final int PROGRESS_MILLIS = 20;
     /** While inputs keep coming they are gathered for this long, since waking for each costs as much as handling it. */
@@ -36,6 +40,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private volatile @Nullable Progress progress;
     private volatile Phase phase = Phase.STARTING;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
+    private volatile long lastBlockNanos = System.nanoTime();
     private long progressDueMillis;
     private long lastTakenNanos = System.nanoTime();
 
@@ -65,7 +70,11 @@ final class ReplicaLoop implements Mesh.Listener {
     }
 
     Phase phase() {
-        return phase;
+        // A node whose seat was removed while it was silent is never told so, and looks to itself like one that is cut
+        // off.
+        return phase == Phase.SERVING && System.nanoTime() - lastBlockNanos > STALLED_AFTER.toNanos()
+                ? Phase.STALLED
+                : phase;
     }
 
     /** As of a moment ago. */
@@ -123,6 +132,10 @@ final class ReplicaLoop implements Mesh.Listener {
         if (clock.nowMillis() >= progressDueMillis) {
             progressDueMillis = clock.nowMillis() + PROGRESS_MILLIS;
             Progress now = replica.progress();
+            Progress before = progress;
+            if (before == null || before.certifiedHeight() != now.certifiedHeight()) {
+                lastBlockNanos = System.nanoTime();
+            }
             progress = now;
             admission = replica.admission();
             // A node that has merely lost its peers goes on as it was: each read says what position it reflects.

@@ -275,6 +275,22 @@ class RecoveryTest {
 
     @Test
     @Tag("long")
+    void aNodeThatGetsNoNewBlockSaysSoAndStillAnswersReads() throws Exception {
+        network.start(0, 1, 3);
+        startInProcess(2, Tap.NONE);
+        payThrough(2);
+
+        network.kill(0, 1);
+        await(() -> inProcess.status().phase() == NodeStatus.Phase.STALLED);
+        assertThat(inProcess.status().isBack()).isFalse();
+        assertThat(inProcess.status().isServing()).isTrue();
+
+        network.start(0, 1);
+        await(() -> inProcess.status().isBack());
+    }
+
+    @Test
+    @Tag("long")
     void aDamagedLedgerIsSetAsideAndFetchedAnew() throws Exception {
         network.start(0, 1, 2, 3);
         payThrough(1);

@@ -139,7 +139,10 @@ public record NetworkChecks(
                 .findFirst()
                 .map(node -> node.isBack()
                         ? Finding.ok("it has every block and post that is not released")
-                        : Finding.warn("it is not back yet, so give no other node a new disk"
+                        : Finding.warn((node.phase() == NodeStatus.Phase.STALLED
+                                        ? "it gets no new blocks"
+                                        : "it is not back yet")
+                                + ", so give no other node a new disk"
                                 + (node.reason().isEmpty() ? "" : "; " + node.reason())))
                 .orElse(Finding.ok("start the node to have them checked"));
     }

@@ -23,7 +23,9 @@ public record NodeStatus(
         SERVING,
         HALTED,
         /** It answers and votes, but still fetches its copy of older blocks or posts. */
-        FILLING_IN
+        FILLING_IN,
+        /** It answers from its last block, but has had no new one for long: it is cut off, or the network stands still. */
+        STALLED
     }
 
     public NodeStatus {
@@ -37,7 +39,7 @@ public record NodeStatus(
 
     /** Whether it answers clients. */
     public boolean isServing() {
-        return isBack() || phase == Phase.FILLING_IN;
+        return isBack() || phase == Phase.FILLING_IN || phase == Phase.STALLED;
     }
 
     /** Whether the others can count on it, for its copy of the past too. */
