@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections that somebody keeps open, and the draws that end them. */
 class DrawTest {
@@ -81,24 +83,59 @@ class DrawTest {
             var steps = new LockStep(100, Rules.standard(100), seed);
             while (steps.graph.decidedRound() < 0) {
                 assertThat(steps.round()).isLessThan(60);
-                keepTwoCamps(steps);
+                keepTwoCamps(steps, creator -> creator);
             }
             assertThat(steps.round()).isGreaterThan(FIRST_DRAW);
         }
     }
 
-    private static void keepTwoCamps(LockStep steps) {
+    /** No liars either. It sorts the camps anew after each coin, and before a draw keeps the best tickets from the other camp. */
+    @Test
+    @ExpectedToFail(
+            value = "known-3: an enemy that reads tickets and delays witnesses keeps an election open",
+            withExceptions = AssertionError.class)
+    void norCanOneThatReadsTheTickets() {
+        var steps = new LockStep(100, Rules.standard(100), 1);
+        List<Integer> camps = IntStream.range(0, steps.size).boxed().toList();
+        while (steps.graph.decidedRound() < 0 && steps.round() < 60) {
+            int round = (int) steps.round();
+            if (round > 0 && steps.rules.isCoinRound(round)) {
+                camps = camps.stream()
+                        .sorted(Comparator.comparing(creator -> TimingLiars.coin(steps.witnesses[creator])))
+                        .toList();
+            }
+            if (steps.rules.isDrawRound(round + 1)) {
+                giveEachCampAWinner(steps, Set.copyOf(camps.subList(0, steps.size / 2)));
+            } else {
+                keepTwoCamps(steps, camps::indexOf);
+            }
+        }
+
+        assertThat(steps.graph.decidedRound()).as("after twelve draws").isNotNegative();
+    }
+
+    private static void giveEachCampAWinner(LockStep steps, Set<Integer> camp) {
+        int winner = steps.luckiest(steps.round(), _ -> true);
+        IntPredicate isWithTheWinner = creator -> camp.contains(creator) == camp.contains(winner);
+        int rival = steps.luckiest(steps.round(), isWithTheWinner.negate());
+        long round = steps.round();
+        IntPredicate isInTime = creator -> steps.luckiest(round, other -> other == creator || other == rival) == rival;
+        Event[] seconds = steps.all(creator -> steps.second(creator, isInTime));
+        steps.advance(seconds, creator -> isWithTheWinner.test(creator) ? _ -> true : isInTime);
+    }
+
+    private static void keepTwoCamps(LockStep steps, IntUnaryOperator place) {
         int candidate = steps.size - 1;
         boolean isFirst = steps.round() == 0;
-        IntPredicate low = creator -> creator < steps.supermajority;
-        IntPredicate high = creator -> creator >= steps.size - steps.supermajority;
+        IntPredicate low = creator -> place.applyAsInt(creator) < steps.supermajority;
+        IntPredicate high = creator -> place.applyAsInt(creator) >= steps.size - steps.supermajority;
         Event[] seconds = steps.all(creator -> steps.second(
                 creator,
                 other -> isFirst
                         ? other != candidate
                         : (low.test(creator) && low.test(other)) || (high.test(creator) && high.test(other))));
         steps.advance(seconds, creator -> {
-            boolean isHigh = creator >= steps.size / 2;
+            boolean isHigh = place.applyAsInt(creator) >= steps.size / 2;
             return isFirst ? other -> isHigh || other != candidate : isHigh ? high : low;
         });
     }

@@ -81,7 +81,7 @@ final class TimingLiars {
         return creator >= liars;
     }
 
-    private static boolean coin(Event witness) {
+    static boolean coin(Event witness) {
         return (witness.hash().second() & 1) == 1;
     }
 }

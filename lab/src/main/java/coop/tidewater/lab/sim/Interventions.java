@@ -8,6 +8,13 @@ import java.util.TreeMap;
 final class Interventions {
     private final TreeMap<Long, List<Runnable>> byMicros = new TreeMap<>();
 
+    private long nowMicros;
+
+    /** When the change that is being made was due. */
+    long nowMicros() {
+        return nowMicros;
+    }
+
     void at(long micros, Runnable change) {
         byMicros.computeIfAbsent(micros, _ -> new ArrayList<>()).add(change);
     }
@@ -21,6 +28,7 @@ final class Interventions {
     }
 
     void runNext() {
+        nowMicros = nextMicros();
         byMicros.pollFirstEntry().getValue().forEach(Runnable::run);
     }
 }

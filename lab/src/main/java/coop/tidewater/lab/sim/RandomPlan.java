@@ -38,6 +38,8 @@ final class RandomPlan {
         BASIC,
         /** With {@link RandomHardships} and timed witnesses. */
         HARD,
+        /** With {@link RandomPacing}, {@link RandomUpkeep} and archives. */
+        PACED,
         NEWEST
     }
 
@@ -62,6 +64,7 @@ final class RandomPlan {
 
     private Plan draw(long seed, Edition edition) {
         boolean isHard = edition != Edition.BASIC;
+        boolean isPaced = edition.compareTo(Edition.PACED) >= 0;
         // A few runs outlast the longest of a node's own timeouts.
         int seconds = nodes <= 7 && dice.chance(0.03) ? dice.from(35, 60) : dice.from(4, 14);
         Workload workload = Workload.parse(String.format(
@@ -88,22 +91,25 @@ final class RandomPlan {
         if (losesDisks) {
             List<Integer> shuffled = dice.shuffled(nodes);
             liars = shuffled.subList(0, hardships.liarsBesideLostDisks());
-            faultWindows.addAll(new RandomDiskLosses(dice, nodes, endMicros, edition == Edition.NEWEST)
-                    .draw(shuffled, liars.size()));
+            faultWindows.addAll(new RandomDiskLosses(dice, nodes, endMicros, isPaced).draw(shuffled, liars.size()));
         } else {
             liars = lies.liars();
         }
         List<Plan.FaultWindow> told = lies.faultWindows(liars);
-        if (edition == Edition.NEWEST) {
+        if (isPaced) {
             var pacing = new RandomPacing(new Dice(new SplittableRandom(seed * 31 + 4).split()), nodes, endMicros);
             told = pacing.inPlaceOfSome(told);
             faultWindows.addAll(pacing.clocks());
+        }
+        if (edition == Edition.NEWEST) {
+            told = new RandomHoards(new Dice(new SplittableRandom(seed * 31 + 6).split()), nodes)
+                    .inPlaceOfSome(told, liars);
         }
         faultWindows.addAll(hardships.withUnreformedLiars(told));
         faultWindows.addAll(hardships.queueLimits());
         faultWindows.addAll(hardships.hostileMembers());
         var upkeep = new RandomUpkeep(new Dice(new SplittableRandom(seed * 31 + 20).split()), nodes, endMicros);
-        if (edition == Edition.NEWEST) {
+        if (isPaced) {
             faultWindows.addAll(upkeep.routers());
             var archives = new Dice(new SplittableRandom(seed * 31 + 19).split());
             if (archives.chance(0.35)) {
@@ -124,7 +130,7 @@ final class RandomPlan {
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
                 lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1)
-                        .with(edition == Edition.NEWEST ? upkeep.motions(liars) : List.of()));
+                        .with(isPaced ? upkeep.motions(liars) : List.of()));
     }
 
     private static <T> IntFunction<T> forAnySize(T setting) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.sim.RandomPlan.Edition;
 import coop.tidewater.replica.host.Counters.Mark;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed. A seed's run changes with the code, and may no longer meet its bug. Its plan must stay the same,
@@ -114,11 +116,20 @@ class FailedSeedsTest {
 
     @Test
     void seed11078872TheOthersDecideRoundsWithAHoarderThatSignsNoBlock() {
-        passes(RandomPlan.of(11_078_872, Edition.NEWEST).with(ClientKind.LIBRARY), "5.976 s to 9.850 s");
+        passes(RandomPlan.of(11_078_872, Edition.PACED).with(ClientKind.LIBRARY), "5.976 s to 9.850 s");
+    }
+
+    /** The network runs throughout, but seven motions among withholders take longer than the simulator waits. */
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "known-5: a random seed fails P6 now and then", withExceptions = AssertionError.class)
+    void seed70105404ManyMotionsAmongWithholders() {
+        assertThat(Simulation.run(RandomPlan.of(70_105_404, Edition.PACED), 1).violations())
+                .isEmpty();
     }
 
     @Test
     void seed11082884TheOnlyNodeThatKnowsOfAForkIsHeldBehindTheBlocks() {
-        passes(RandomPlan.of(11_082_884, Edition.NEWEST), "6.299 s to 6.958 s");
+        passes(RandomPlan.of(11_082_884, Edition.PACED), "6.299 s to 6.958 s");
     }
 }

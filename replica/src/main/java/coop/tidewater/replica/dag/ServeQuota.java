@@ -49,12 +49,21 @@ final class ServeQuota {
 
     /** A relayed event counts as pulled, so asking for relays wins a liar nothing. Half is kept for true pulls. */
     boolean take(int peer, long bytes, boolean isRelayed) {
+        return take(peer, bytes, isRelayed ? 0.5 : 0);
+    }
+
+    /** It may go a little into debt, so that the peer's own pulls cannot starve what it asks for from the bottom up. */
+    boolean takeFirst(int peer, long bytes) {
+        return take(peer, bytes, -0.25);
+    }
+
+    private boolean take(int peer, long bytes, double keptShare) {
         double linkBytesPerSecond = (double) link.configuredBytesPerSecond();
         double perSecond = Math.clamp(neededBytesPerSecond, share * linkBytesPerSecond, linkBytesPerSecond);
         double savedBytes = SERVED_BURST_BYTES * perSecond / linkBytesPerSecond;
         TokenBucket bucket = byPeer.computeIfAbsent(peer, _ -> new TokenBucket());
         double leftBytes = bucket.refill(clock.nowMillis(), perSecond / seats, savedBytes);
-        boolean isAllowed = leftBytes > (isRelayed ? savedBytes / 2 : 0);
+        boolean isAllowed = leftBytes > keptShare * savedBytes;
         bucket.spend(isAllowed ? bytes : 0);
         return isAllowed;
     }

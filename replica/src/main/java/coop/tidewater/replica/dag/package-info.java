@@ -8,6 +8,8 @@
  *   Budgets, Slowdown          who pays for an event, and how fast the graph may grow
  *   Pushes                     whether an event came from its creator, in order
  * Tips                         each creator's newest event, and whether to build on it
+ * Availability                 how much may be built on before others are known to have it
+ * AncestorSync, AncestorServer a stuck peer's ancestors, from the bottom up
  * ForkDetector                 what is done about a proved fork
  * Gossip, Relays, ServeQuota   what peers are told, and how much they may pull
  * NextEpochEvents              what peers send who are an epoch ahead

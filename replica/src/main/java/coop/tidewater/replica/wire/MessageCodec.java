@@ -14,6 +14,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** Every {@link Message} on the wire: one byte for its kind, then its fields. */
@@ -37,6 +38,12 @@ final class MessageCodec {
     private static final int ASK_PIECE = 24;
     private static final int ASK_SKIPPED = 25;
     private static final int SLICE = 26;
+    private static final int ASK_ANCESTORS = 32;
+    private static final int ANCESTORS = 33;
+    private static final int ASK_HELD = 34;
+    private static final int HELD = 35;
+
+    private static final int MAX_NAMES = Math.max(Roster.MAX_SEATS, Message.Ancestors.MAX_EVENTS);
 
     private MessageCodec() {}
 
@@ -53,6 +60,25 @@ final class MessageCodec {
             }
             case Message.Inventory inventory ->
                 encodeTips(inventory.slots(), out.octet(INVENTORY).varint(inventory.epoch()));
+            case Message.AskAncestors ask -> {
+                ask.after().encode(out.octet(ASK_ANCESTORS).varint(ask.epoch()));
+                out.list(ask.wanted(), EventRef::encode);
+            }
+            case Message.Ancestors page ->
+                out.octet(ANCESTORS)
+                        .varint(page.epoch())
+                        .list(page.events(), EventRef::encode)
+                        .list(page.pledged(), EventRef::encode);
+            case Message.AskHeld ask ->
+                out.octet(ASK_HELD)
+                        .varint(ask.epoch())
+                        .list(ask.events(), EventRef::encode)
+                        .flag(ask.isBlocked());
+            case Message.Held held ->
+                out.octet(HELD)
+                        .varint(held.epoch())
+                        .list(held.backed(), EventRef::encode)
+                        .list(held.others(), EventRef::encode);
             case Message.Status status -> {
                 out.octet(STATUS).varint(status.epoch()).varint(status.certifiedHeight());
                 encodeTips(status.tips(), out.varint(status.round() + 1));
@@ -94,6 +120,10 @@ final class MessageCodec {
             case PULL -> new Message.Pull(in.varint(), in.list(Message.Pull.MAX_WANTS, EventRequest::decode));
             case PARENTS -> new Message.Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
             case INVENTORY -> new Message.Inventory(in.varint(), decodeTips(in));
+            case ASK_ANCESTORS -> new Message.AskAncestors(in.varint(), EventRef.decode(in), decodePage(in));
+            case ANCESTORS -> new Message.Ancestors(in.varint(), decodePage(in), decodePage(in));
+            case ASK_HELD -> new Message.AskHeld(in.varint(), decodeNames(in), in.flag());
+            case HELD -> new Message.Held(in.varint(), decodeNames(in), decodeNames(in));
             case STATUS ->
                 new Message.Status(
                         in.varint(),
@@ -129,6 +159,14 @@ final class MessageCodec {
             case ASK_PIECE -> new Message.AskPiece(PieceId.decode(in));
             default -> throw new MalformedException("unknown kind of message");
         };
+    }
+
+    private static List<EventRef> decodePage(Decoder in) {
+        return in.list(Message.Ancestors.MAX_EVENTS, EventRef::decode);
+    }
+
+    private static List<EventRef> decodeNames(Decoder in) {
+        return in.list(MAX_NAMES, EventRef::decode);
     }
 
     private static long[] decodeTips(Decoder in) {

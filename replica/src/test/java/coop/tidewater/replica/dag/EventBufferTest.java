@@ -9,12 +9,12 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -23,6 +23,7 @@ import coop.tidewater.replica.wire.Message;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ class EventBufferTest implements EventBuffer.Listener {
             graph,
             tips,
             new Slowdown(SEATS, node.roster.tolerated(), 0, PACE.eventMillis(), graph::decidedRound),
+            new Availability(node.roster, 0, graph, tips, new Durability(node.effects), node.counters),
             node.peers,
             TestNode.ALL_SIGNATURES_HOLD,
             node,
@@ -181,14 +183,25 @@ class EventBufferTest implements EventBuffer.Listener {
         assertThat(dropped.get()).isNull();
     }
 
+    /** A megabyte of them took over a second to check, and 880 MB of garbage. */
+    @Test
+    void anEventOfMoreItemsThanCouldBeSoundIsRefused() {
+        Payload empties =
+                Payload.of(Collections.nCopies(Payload.MAX_BYTES / Signature.BYTES + 1, new Item(new byte[0])));
+
+        buffer.receive(LIAR, CompactEvent.bare(event(new Slot(LIAR, 0, 0), List.of(), empties)));
+
+        assertThat(admitted).isEmpty();
+    }
+
     private Reference<Event> sent(Event event) {
         buffer.receive(LIAR, CompactEvent.bare(event));
         return new WeakReference<>(event);
     }
 
     private void fillTheLiarsRoom() {
-        Payload payload = Payload.decode(
-                new Decoder(new Encoder().bytes(new byte[1 << 20]).toBytes()));
+        Payload payload = Payload.of(Collections.nCopies(64, new Item(new byte[(16 << 10) - 2])));
+        assertThat(payload.sizeBytes()).isEqualTo(1 << 20);
         for (int junk = 0; buffer.size() == junk; junk++) {
             var heldBack = new EventRef(new Slot(LIAR, 1 + junk / 10, 2 * (junk % 10)), Hash.ZERO);
             var slot = new Slot(LIAR, heldBack.round(), heldBack.index() + 1);

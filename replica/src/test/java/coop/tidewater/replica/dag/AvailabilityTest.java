@@ -1,0 +1,274 @@
+package coop.tidewater.replica.dag;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Both ends of one rule, at node 0 in a round that is stuck: what it builds on, and what it takes from the bottom up. */
+class AvailabilityTest {
+    private static final int LIAR = 6;
+
+    /** Of the longest events, so many fit into a pledge. */
+    private static final int FITTING = 12;
+
+    private final Node node = new Node(7);
+    private long serial;
+
+    @Test
+    void aNodeBuildsOnNoMoreOfACreatorsEventsThanItsPeersTakeOnItsWord() {
+        List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
+        Event cover = node.isPushed(List.of(event(5, hoard.getLast()))).getFirst();
+
+        assertThat(node.mayBuildOn(cover)).isFalse();
+        assertThat(node.mayBuildOn(hoard.getLast())).isFalse();
+        assertThat(node.mayBuildOn(hoard.get(FITTING - 1))).isTrue();
+    }
+
+    /** Or a liar could keep it off its honest peers' events, by showing it a dead end. */
+    @Test
+    void whatItHasNotBuiltOnTakesNoRoom() {
+        node.isPushed(chain(LIAR, FITTING + 1));
+        Event fork = heavy(new Slot(LIAR, 0, 0), List.of());
+        Event honest = event(1, fork);
+        node.buffer.recover(fork);
+        node.buffer.recover(honest);
+
+        assertThat(node.mayBuildOn(honest)).isTrue();
+    }
+
+    @Test
+    void itBuildsOnMoreOnceASupermajorityBacksIt() {
+        Event tip = node.isPushed(chain(LIAR, FITTING + 1)).getLast();
+
+        IntStream.of(1, 2, 3).forEach(peer -> node.availability.answered(peer, tip.ref(), true));
+        node.availability.answered(4, tip.ref(), false);
+        assertThat(node.availability.backs(tip.ref())).as("before the sync").isFalse();
+        node.durability.synced(1);
+        assertThat(node.availability.backs(tip.ref())).isTrue();
+        assertThat(node.mayBuildOn(tip)).isFalse();
+
+        node.availability.answered(4, tip.ref(), true);
+        assertThat(node.mayBuildOn(tip)).isTrue();
+    }
+
+    /** A peer that has taken them on this node's word gets no room back when they are confirmed. */
+    @Test
+    void whatItHasPledgedStandsThoughItIsConfirmed() {
+        List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
+        Event own = event(0, hoard.get(FITTING - 1));
+        node.buffer.recover(own);
+        node.availability.pledge();
+        IntStream.of(1, 2, 3, 4).forEach(peer -> node.availability.answered(peer, own.ref(), true));
+
+        assertThat(node.mayBuildOn(hoard.getLast())).isFalse();
+    }
+
+    @Test
+    void aHoardThatNobodyOrdersStopsGrowing() {
+        chain(LIAR, FITTING + 1).forEach(node.buffer::recover);
+        chain(LIAR, FITTING).forEach(node.buffer::recover);
+
+        node.isPushed(List.of(event(LIAR)));
+
+        assertThat(node.graph.size()).isEqualTo(2 * FITTING + 1);
+    }
+
+    @Test
+    void itTakesAPledgesWorthOnEachPeersWordAndNoMore() {
+        List<Event> first = chain(LIAR, FITTING + 5);
+        List<Event> second = chain(LIAR, FITTING);
+
+        node.isOffered(1, first, 0);
+        assertThat(node.graph.size()).isEqualTo(FITTING);
+        node.isOffered(2, second, 0);
+        assertThat(node.graph.size()).isEqualTo(2 * FITTING);
+        assertThat(node.buffer.size()).isZero();
+    }
+
+    @Test
+    void andTheRestIfMoreBackItThanCanBeLying() {
+        List<Event> hoard = chain(LIAR, FITTING + 5);
+
+        node.isOffered(1, hoard, 1);
+        assertThat(node.graph.size()).isEqualTo(FITTING);
+        node.isOffered(1, hoard, 2);
+        assertThat(node.graph.size()).isEqualTo(hoard.size());
+    }
+
+    @Test
+    void amongThreeHundredPledgesDoNotFillTheHeap() {
+        assertThat(afterAHundredPledges().heldBytes).isLessThan(Tuning.ANCESTOR_BYTES + Payload.MAX_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "order-6: in a large roster, liars can make honest nodes pledge more than a peer has room for",
+            withExceptions = AssertionError.class)
+    void andLeaveRoomForTheNextHonestPeer() {
+        Node large = afterAHundredPledges();
+        Event fork = event(299);
+
+        large.isOffered(101, List.of(fork), 0);
+
+        assertThat(large.graph.holds(fork.ref())).isTrue();
+    }
+
+    /** Each of these peers was given forks of its own by 99 liars. They share one payload here, so that the test needs little memory. */
+    private Node afterAHundredPledges() {
+        var large = new Node(300);
+        Payload payload = filler(300);
+        for (int victim = 1; victim <= 100; victim++) {
+            var forks = new ArrayList<Event>();
+            for (int fork = 0; fork < 9 * 99; fork++) {
+                forks.add(event(new Slot(201 + fork % 99, 0, 0), List.of(), payload));
+            }
+            large.isOffered(victim, forks, 0);
+        }
+        return large;
+    }
+
+    private List<Event> chain(int creator, int length) {
+        var events = new ArrayList<Event>();
+        for (int index = 0; index < length; index++) {
+            events.add(heavy(
+                    new Slot(creator, 0, index),
+                    index == 0 ? List.of() : List.of(events.getLast().ref())));
+        }
+        return events;
+    }
+
+    private static Payload filler(int seats) {
+        var item = new Item(new byte[998]);
+        return Payload.of(Collections.nCopies(EventLimits.maxPayloadBytes(seats) / item.encodedBytes(), item));
+    }
+
+    private Event heavy(Slot slot, List<EventRef> parents) {
+        return event(slot, parents, filler(node.roster.size()));
+    }
+
+    private Event event(int creator, Event... parents) {
+        return event(
+                new Slot(creator, 0, 0),
+                List.of(parents).stream().map(Event::ref).toList(),
+                Payload.EMPTY);
+    }
+
+    private Event event(Slot slot, List<EventRef> parents, Payload payload) {
+        return Event.create(
+                Hash.ZERO, 0, slot, parents, serial++, payload, _ -> Signature.of(new byte[Signature.BYTES]));
+    }
+
+    private static final class Node implements EventBuffer.Listener {
+        final TestNode host;
+        final Roster roster;
+        final Hashgraph graph;
+        final Tips tips;
+        final Durability durability;
+        final Availability availability;
+        final EventBuffer buffer;
+        final AncestorSync sync;
+        long heldBytes;
+
+        Node(int seats) {
+            Pace pace = Pace.standard(seats);
+            host = new TestNode(seats);
+            roster = host.roster;
+            graph = new Hashgraph(seats, Rules.standard(seats));
+            tips = new Tips(roster, pace, graph, host.reputation, host);
+            durability = new Durability(host.effects);
+            availability = new Availability(roster, 0, graph, tips, durability, host.counters);
+            var slowdown = new Slowdown(seats, roster.tolerated(), 0, pace.eventMillis(), graph::decidedRound);
+            buffer = new EventBuffer(
+                    roster,
+                    pace,
+                    graph,
+                    tips,
+                    slowdown,
+                    availability,
+                    host.peers,
+                    TestNode.ALL_SIGNATURES_HOLD,
+                    host,
+                    host.counters,
+                    this);
+            sync = new AncestorSync(
+                    roster, graph, tips, availability, buffer, host.peers, host.sendQueue, host, host.counters);
+        }
+
+        List<Event> isPushed(List<Event> events) {
+            for (Event event : events) {
+                host.pass(10_000);
+                buffer.receive(event.creator(), CompactEvent.whole(event));
+            }
+            return events;
+        }
+
+        boolean mayBuildOn(Event tip) {
+            assertThat(graph.holds(tip.ref())).isTrue();
+            return !availability.affordable(List.of(tip.ref())).isEmpty();
+        }
+
+        /** The peer lists them and pledges them all, and so many others back them too. */
+        void isOffered(int peer, List<Event> events, int otherBackers) {
+            List<EventRef> names = events.stream().map(Event::ref).toList();
+            sync.heardOf(peer, Slot.pack(peer, 1, 0));
+            for (int sweeps = 0; sweeps < 12; sweeps++) {
+                host.pass(Tuning.STALL_MILLIS);
+                sync.sweep(true);
+                for (TestNode.Sent sent : List.copyOf(host.sent)) {
+                    if (sent.peer() == peer && sent.message() instanceof Message.AskAncestors ask) {
+                        events.stream()
+                                .filter(event -> ask.wanted().contains(event.ref()))
+                                .forEach(event -> sync.receive(peer, CompactEvent.whole(event)));
+                        List<EventRef> page = names.stream()
+                                .skip(names.indexOf(ask.after()) + 1)
+                                .limit(Message.Ancestors.MAX_EVENTS)
+                                .toList();
+                        sync.receive(peer, new Message.Ancestors(0, page, page));
+                    }
+                }
+                host.sent.clear();
+                IntStream.rangeClosed(1, otherBackers)
+                        .forEach(other -> sync.receive(peer + other, new Message.Held(0, names, List.of())));
+            }
+            host.peers.disconnected(peer);
+            sync.sweep(true);
+            host.peers.connected(peer, roster.seat(peer).nodeKey());
+        }
+
+        @Override
+        public void admitted(Event event, boolean isLogged) {
+            heldBytes += EventLimits.heapBytes(roster.size(), event.payload());
+        }
+
+        @Override
+        public void arrived(int sender, CompactEvent event) {}
+
+        @Override
+        public void caughtForking(ForkProof proof) {
+            tips.caughtForking(proof.creator());
+        }
+    }
+}
