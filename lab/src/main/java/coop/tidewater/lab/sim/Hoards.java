@@ -88,7 +88,7 @@ record Hoards(List<Integer> nodes, List<Integer> victims, int beats, int burst, 
 
     private record Sent(Insider liar, Event event, long micros) {}
 
-private final class Line {
+    private final class Line {
         private final World world;
         private final List<Accomplice> gang;
         private final int victim;
@@ -96,8 +96,8 @@ private final class Line {
         private Optional<EventRef> last = Optional.empty();
         private long epoch = -1;
 
-/** What the victim has not admitted yet, and when it was written. */
-private final Deque<Sent> unadmitted = new ArrayDeque<>();
+        /** What the victim has not admitted yet, and when it was written. */
+        private final Deque<Sent> unadmitted = new ArrayDeque<>();
 
         Line(World world, List<Accomplice> gang, int victim) {
             this.world = world;
@@ -114,8 +114,10 @@ private final Deque<Sent> unadmitted = new ArrayDeque<>();
             List<Accomplice> writers =
                     isCover ? List.of(gang.getLast()) : gang.subList(0, Math.max(1, gang.size() - 1));
             world.machines().get(victim).process().ifPresent(process -> {
-if (isHeldUp(process.roster(), process.replica().graph()) && !isCover) { return; }
-for (Accomplice writer : writers) {
+                if (isHeldUp(process.roster(), process.replica().graph()) && !isCover) {
+                    return;
+                }
+                for (Accomplice writer : writers) {
                     for (int event = 0; event < (isCover ? 1 : burst); event++) {
                         write(
                                 writer.insider,
@@ -131,14 +133,19 @@ for (Accomplice writer : writers) {
         }
 
         /** One event that went over a budget would end the line, so the oldest are sent again. */
-private boolean isHeldUp(Roster roster, Hashgraph graph) {
-unadmitted.removeIf(sent -> sent.event.epoch() != roster.epoch() || sent.event.round() < graph.floor() || graph.holds(sent.event.ref()));
-List<Sent> overdue = unadmitted.stream().filter(sent -> world.interventions().nowMicros() - sent.micros > 5 * BEAT_MICROS).limit(burst).toList();
-overdue.forEach(sent -> sent.liar.send(victim, CompactEvent.whole(sent.event)));
-return !overdue.isEmpty();
-}
+        private boolean isHeldUp(Roster roster, Hashgraph graph) {
+            unadmitted.removeIf(sent -> sent.event.epoch() != roster.epoch()
+                    || sent.event.round() < graph.floor()
+                    || graph.holds(sent.event.ref()));
+            List<Sent> overdue = unadmitted.stream()
+                    .filter(sent -> world.interventions().nowMicros() - sent.micros > 5 * BEAT_MICROS)
+                    .limit(burst)
+                    .toList();
+            overdue.forEach(sent -> sent.liar.send(victim, CompactEvent.whole(sent.event)));
+            return !overdue.isEmpty();
+        }
 
-/** The gang and one honest witness are too few to end a round, so each event is in that witness's. */
+        /** The gang and one honest witness are too few to end a round, so each event is in that witness's. */
         private void write(Insider liar, Roster roster, Hashgraph graph) {
             int creator = roster.creatorOf(liar.self());
             if (creator < 0 || !roster.equals(liar.roster()) || graph.highestRound() < 0) {
@@ -172,7 +179,7 @@ return !overdue.isEmpty();
             Event event = liar.sign(new Slot(creator, witness.round(), index), parents, victim, payload);
             newest.put(creator, event.ref());
             last = Optional.of(event.ref());
-unadmitted.add(new Sent(liar, event, world.interventions().nowMicros()));
+            unadmitted.add(new Sent(liar, event, world.interventions().nowMicros()));
             liar.send(victim, CompactEvent.whole(event));
         }
 

@@ -38,7 +38,6 @@ class UncertifiedRoundsTest {
         }
 
         assertThat(script.run(6).violations()).isEmpty();
-        System.out.println("XX " + (heldBytes.get() >> 20));
         assertThat(heldBytes.get() >> 20).as("megabytes in a minute and a half").isBetween(1L, 90L);
     }
 }

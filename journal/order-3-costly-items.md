@@ -1,0 +1,16 @@
+# order-3: one liar of four made every honest node run out of memory, and again after a restart
+
+Found by a review.
+
+**How it showed.** The liar sent eight events a second, each a megabyte of items of no bytes. One took 1.4 s to check. Receipts stopped, and within three minutes the honest nodes had died.
+
+**The cause.** A budget counted bytes and not items. And it forgave an event when its round was decided, though the event stays until that is certified, so the graph grew for as long as the ledger lagged.
+
+**The fix.** An item counts for 64 bytes at least, the signature that every sound one ends in: in an event's limit, so that this event is now refused unread, and in its cost. And an event stands against its creator until its round is within two of the certified one.
+
+**Tests.** `EventBufferTest.anEventOfMoreItemsThanCouldBeSoundIsRefused`; `UncertifiedRoundsTest`, with the mutant `forgiven-before-certified`; `CostlyItemsTest`, on real processes, which is kept out of CI and runs with `-DexcludedGroups=none -Dhoards=all`.
+The random seeds draw empty items too.
+
+**Reruns.** RERUN3
+
+**Cost.** A rule of validity between peers, which no honest event breaks. A node's own events carry no payload once 50 to 100 of them are uncertified. The scenarios keep their limits, the overloads among them.
