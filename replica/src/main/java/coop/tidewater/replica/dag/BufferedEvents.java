@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferedEvents {
     private final Map<Long, List<BufferedEvent>> bySlot = new LinkedHashMap<>();
+    /** Forkers can put thousands in one slot. */
+    private final Map<EventRef, BufferedEvent> byName = new HashMap<>();
+
     private final Map<Integer, Long> bytesBySender = new HashMap<>();
     private final Slowdown slowdown;
     private final long roomBytes;
@@ -44,6 +47,7 @@ final class BufferedEvents {
         bySlot.computeIfAbsent(keyOf(event.ref().packedSlot()), _ -> new ArrayList<>(1))
                 .add(event);
         bytesBySender.merge(event.sender, event.event.heapBytes(), Long::sum);
+        byName.put(event.ref(), event);
         event.isWaiting = true;
         slowdown.buffered(event.ref().creator(), 1);
         size++;
@@ -57,6 +61,7 @@ final class BufferedEvents {
                 return rivals.isEmpty() ? null : rivals;
             });
             bytesBySender.merge(event.sender, -event.event.heapBytes(), Long::sum);
+            byName.remove(event.ref(), event);
             event.isWaiting = false;
             event.awaited.forEach(parent -> parent.hasLostADependent = true);
             slowdown.buffered(event.ref().creator(), -1);
@@ -75,11 +80,14 @@ final class BufferedEvents {
 
     @Nullable
     BufferedEvent find(EventRef ref) {
-        return find(EventRequest.exactly(ref));
+        return size == 0 ? null : byName.get(ref);
     }
 
     @Nullable
     BufferedEvent find(EventRequest request) {
+        if (request.isExact()) {
+            return find(request.ref());
+        }
         for (BufferedEvent event : at(request.packedSlot())) {
             if (request.isMetBy(event.ref())) {
                 return event;
