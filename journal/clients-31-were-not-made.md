@@ -8,6 +8,6 @@ Found by a tester, and by a review as a lead. Twins: clients-3, clients-34.
 
 **Fix.** After a failure it reads what is still due, and says of that only that it is not proved to be made.
 
-**Test.** `RepeatsTest.nextMonthsRentIsCollectedThoughLastMonthsAnswerWasLost`. The tester's script looks for a payment that is not made, so it does not show the fix; its output was read.
+**Test.** `RepeatsTest.nextMonthsRentIsCollectedThoughLastMonthsAnswerWasLost`. In the tester's script the command now ends with those words.
 
 **Cost.** One more read after a failure.

@@ -8,6 +8,6 @@ Found by a tester, and by a review as a lead. Twins: clients-3, clients-31.
 
 **Fix.** The command and the page say so only from a current answer that is of this month by the device's clock, and not from its month's last 30 s. Otherwise they say that it is not known, and the command exits with 1.
 
-**Test.** Two tests of `FalseNodeTest`. The page's side has no test.
+**Test.** Two tests of `FalseNodeTest`. The page's side has no test.  Its script on four real nodes now exits with 0.
 
 **Cost.** It exits with 1 in the last 30 s of a month, and when nothing is due on a device whose clock is over 30 s ahead.

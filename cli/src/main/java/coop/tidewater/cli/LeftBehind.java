@@ -7,8 +7,10 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
@@ -16,13 +18,22 @@ import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.UsedNumbers;
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether an action whose command never learnt its fate stands in for a later command that asks for the same. If it did
  * always, last month's payment would pass for this month's; if never, a repeat would pay twice.
  */
-record LeftBehind(Home home, Session session) {
-    private static final String HOW_TO_DO_AGAIN = "If you mean to do the same once more, add --again";
+final class LeftBehind {
+    private final Home home;
+    private final Session session;
+    /** A closed one, in place of which a new one is signed. */
+    private @Nullable Action superseded;
+
+    LeftBehind(Home home, Session session) {
+        this.home = home;
+        this.session = session;
+    }
 
     private enum Effect {
         /** A second does no harm, and an old receipt does not show that it holds now. */
@@ -57,22 +68,42 @@ record LeftBehind(Home home, Session session) {
         };
     }
 
-    /** @param isAgain the member's word that a new action is meant, whatever became of the earlier ones */
-    Optional<Action> standIn(PublicKey key, Operation wanted, boolean isAgain) throws IOException {
+    /**
+     * @param after the position of an action that the member knows of, and wants done once more. It names that one alone, so the
+     *     command is as safe to repeat with it as without
+     */
+    Optional<Action> standIn(PublicKey key, Operation wanted, @Nullable Long after) throws IOException {
         for (Action earlier : PendingFile.leftBehind(home.wallet(), key, wanted)) {
-            if (isAgain) {
-                Fate fate = Fate.of(session.client(), earlier);
-                home.warn("An earlier command signed the same. " + Words.of(fate));
-                if (!(fate instanceof Fate.Open)) {
-                    PendingFile.settle(home.wallet(), earlier);
-                }
+            if (after != null
+                    && Fate.of(session.client(), earlier) instanceof Fate.Applied(Receipt receipt)
+                    && receipt.position() == after) {
+                PendingFile.settle(home.wallet(), earlier);
             } else if (effectOf(wanted) == Effect.SETS && isClosed(earlier)) {
+                superseded = earlier;
                 PendingFile.settle(home.wallet(), earlier);
             } else {
                 home.warn("An earlier command signed the same, and never learnt what became of it."
                         + " This one takes that action up, and signs no second.");
                 return Optional.of(earlier);
             }
+        }
+        return Optional.empty();
+    }
+
+    /** For when the rules refuse the new action, as they do if the earlier one has just done the same. */
+    Optional<Outcome> doneLately() {
+        Action earlier = superseded;
+        // Of these two, only what holds now counts.
+        if (earlier == null
+                || earlier.operation() instanceof Operation.Collect
+                || (earlier.operation() instanceof Operation.Vote vote && vote.motion() instanceof Motion.Halt)) {
+            return Optional.empty();
+        }
+        if (Fate.of(session.client(), earlier) instanceof Fate.Applied(Receipt receipt)
+                && receipt.outcome().succeeded()
+                && isRecent(receipt.block().header().timeMillis())) {
+            home.say("An earlier command has done it. " + Words.of(earlier, receipt));
+            return Optional.of(receipt.outcome());
         }
         return Optional.empty();
     }
@@ -97,8 +128,8 @@ record LeftBehind(Home home, Session session) {
             PendingFile.settle(home.wallet(), earlier);
             throw new CommandException(past + "\nThat is proved, so it is safe to repeat the command.");
         }
-        throw new CommandException(past + "\nIf that is the one that you meant, save its receipt with:\n"
-                + howToAsk(earlier) + HOW_TO_DO_AGAIN);
+        throw new CommandException(past + "\nIf that is the one that you meant, its receipt comes with:\n"
+                + howToAsk(earlier) + "\nIf you mean to do the same once more, add --again " + receipt.position());
     }
 
     /** For an action that is only shown: whoever sends an expired one later could get nothing but an old receipt. */
@@ -107,12 +138,13 @@ record LeftBehind(Home home, Session session) {
         if (earlier.hasExpiredAt(session.client().clock().newestBlockMillis())) {
             throw new CommandException(
                     "nothing was signed. The earlier action has expired, and may have been done. Ask with:\n"
-                            + howToAsk(earlier) + HOW_TO_DO_AGAIN);
+                            + howToAsk(earlier)
+                            + "\nIf it was, and you mean to do the same once more, add --again with its position");
         }
     }
 
     private String howToAsk(Action earlier) {
-        return "  commons outcome " + PendingFile.pathOf(home.wallet(), earlier) + "\n";
+        return "  commons outcome " + PendingFile.pathOf(home.wallet(), earlier);
     }
 
     private boolean isRecent(long millis) {

@@ -61,6 +61,10 @@ final class Sending {
         return outcome;
     }
 
+    Outcome outcomeOf(Session session, Action action) throws IOException {
+        return send(session, action, receiptFile, (_, _) -> {});
+    }
+
     /** Gives whatever outcome the action has. */
     Outcome send(Session session, Action action, @Nullable Path namedFile, Check check) throws IOException {
         try (var pending = PendingFile.keep(online.home().wallet(), action)) {

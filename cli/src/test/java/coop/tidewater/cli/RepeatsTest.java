@@ -9,6 +9,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
@@ -103,25 +104,33 @@ class RepeatsTest {
 
     @Test
     void lastMonthsPaymentNeitherPassesForThisMonthsNorIsMadeAgainUnasked() throws IOException {
-        losingItsAnswer("pay bob 100 --as carol");
-        try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
-            assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow()))
-                    .contains(": done.");
-        }
         losingItsAnswer("pay bob 100 --as alice");
         network.skipToNextMonth();
 
-        network.succeeds("pay bob 100 --as carol");
-        assertThat(network.succeeds("balance carol")).contains("has 800 credits");
-
         for (int retry = 0; retry < 3; retry++) {
-            assertThat(network.fails("pay bob 100 --as alice")).contains("nothing new was done", "--again");
+            assertThat(network.fails("pay bob 100 --as alice")).contains("nothing new was done", "--again 1");
+            try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
+                assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow()))
+                        .contains(": done.");
+            }
         }
         assertThat(network.fails("pay bob 100 --as alice --sign-only")).contains("nothing was signed");
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
-        network.succeeds("pay bob 100 --as alice --again");
+
+        losingItsAnswer("pay bob 100 --as alice --again 1");
+        network.succeeds("pay bob 100 --as alice --again 1");
+        assertThat(network.succeeds("balance alice")).contains("has 800 credits");
         network.succeeds("pay bob 100 --as alice");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
+    }
+
+    @Test
+    void aVoteThatIsRepeatedSucceedsIfTheFirstDid() {
+        for (String vote :
+                List.of("mandate monthly Rent bob 300", "mandate cancel Rent", "access officers bob carol steward")) {
+            losingItsAnswer(vote + " --as alice");
+            network.succeeds(vote + " --as alice");
+        }
     }
 
     @Test
