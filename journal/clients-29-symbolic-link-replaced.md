@@ -6,8 +6,8 @@ Found by a tester, and by a review as a lead.
 
 **Cause.** `WholeFile` renamed over the path.
 
-**Fix.** It follows links, and writes a device, a pipe or a dangling link in place.
+**Fix.** It follows links, and writes a device, a pipe or a dangling link in place. A tester found that this alone replaced the file behind `/dev/stdout`, so that is refused.
 
-**Test.** `OutputTest.aStatementIsSavedBehindASymbolicLink`.
+**Test.** `OutputTest.aStatementIsSavedBehindASymbolicLink` and `aFileThatTheOutputIsAppendedToIsNotReplaced`.
 
 **Cost.** None.

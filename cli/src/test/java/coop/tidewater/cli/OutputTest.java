@@ -94,4 +94,15 @@ class OutputTest {
         network.succeeds("statement bob --out @link.csv");
         assertThat(books).content().contains("closing balance");
     }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFileThatTheOutputIsAppendedToIsNotReplaced() throws Exception {
+        Path year = Files.writeString(network.folder.resolve("year.csv"), "earlier lines");
+        Process command = network.process("statement bob --out /dev/stdout")
+                .redirectOutput(Redirect.appendTo(year.toFile()))
+                .start();
+        assertThat(command.waitFor()).isEqualTo(1);
+        assertThat(year).hasContent("earlier lines");
+    }
 }

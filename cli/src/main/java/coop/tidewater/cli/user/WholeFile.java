@@ -29,6 +29,12 @@ public final class WholeFile {
     /** A symbolic link stays, and so does a device or a pipe, which can only be written as it is. */
     public static void write(Path file, Contents contents) throws IOException {
         if (Files.isRegularFile(file)) {
+            // Such as /dev/stdout, behind which may be a file that the shell is appending to.
+            Path named = file.toAbsolutePath().normalize();
+            if (Files.isSymbolicLink(file) && (named.startsWith("/dev") || named.startsWith("/proc"))) {
+                throw new CommandException(
+                        file + " stands for a file that is open, which would be replaced; name a file");
+            }
             replace(file.toRealPath(), contents);
         } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
                 && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
