@@ -6,7 +6,7 @@ Found by a review.
 
 **Cause.** A move needs no approval, and the pause between calls never grew beyond a second.
 
-**Fix.** An address that a seat has moved to, and where its key has never answered, gets ten calls and then one a minute (`Knocks`).
+**Fix.** An address that a seat has moved to, and where its key has never answered, gets ten calls and then one a minute (`Knocks`). A tester got past the first form by moving again and again, so the count is now the seat's, and ends only when its key answers a call.
 
 **Test.** `SlowNamesTest.anOutsiderToWhoseAddressASeatHasMovedIsSoonLeftAlone`.
 

@@ -10,6 +10,6 @@ Found by a review.
 
 The refusal of repeats while a node is swamped stays. Without it each co-op's repeats would be taken at every node where that co-op has no line, which is nearly all of them. So `BacklogTest` is unchanged. A client that goes on calling every later copy a repeat is still shut out: that is known-4, and the review's `OneCoopsFloodTest` is its expected failure.
 
-**Test.** `OverloadStarvationTest.aMemberWhoseFirstNodeIsDownGetsIntoTheQueue` and `soDoesOneWhoseFirstNodeSwallowsIt`.
+**Test.** `OneCoopsFloodTest.theirNextFirstCopyIsAlwaysTaken`, with the real backlog; `OverloadStarvationTest.aMemberWhoseFirstNodeIsDownGetsIntoTheQueue` and `soDoesOneWhoseFirstNodeSwallowsIt`.
 
 **Cost.** A member whose first node hangs, and does not fail, waits up to 30 s longer than others.

@@ -4,10 +4,10 @@ Found by a tester.
 
 **How it showed.** A proposal with two of three approvals was gone after 16 more, each of which said only "done".
 
-**Cause.** The ledger does that on purpose, so that nobody can crowd out others' proposals. No document said so, and no command looked.
+**Cause.** The ledger did that on purpose, so that nobody can crowd out others' proposals. No document said so.
 
-**Fix.** The command refuses a 17th, and names the one that would go, unless its proposer has withdrawn their approval of that. The manual and PROTOCOL.md state the rule.
+**Fix.** The ledger refuses a 17th, unless its proposer has withdrawn their approval of an open one, which it then displaces. A first form only had the command look beforehand, and the tester's script, whose commands run side by side, got past it.
 
-**Test.** `FoundingTest.aSeventeenthProposalDoesNotCloseTheFirstUnasked`.
+**Test.** `MembershipTest.oneProposalTooManyClosesNoneButOneThatItsProposerHasGivenUp` and `FoundingTest.aSeventeenthProposalDoesNotCloseTheFirstUnasked`.
 
-**Cost.** One more read before a proposal. Commands that run at the same moment can still pass the limit together.
+**Cost.** A rule changed, and there is a new verdict, 60.

@@ -257,6 +257,7 @@ const MEMBERS_VERDICTS = [
   "payer locked",
   "banned",
   "outranked",
+  "too many proposals",
 ] as const;
 export type Verdict = (typeof FIRST_VERDICTS | typeof MEMBERS_VERDICTS)[number];
 

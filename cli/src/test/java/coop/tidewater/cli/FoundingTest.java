@@ -172,7 +172,7 @@ class FoundingTest {
             terminal.succeeds("coop1", "roster issue 0-98 " + (proposal + 1) + asOperator);
         }
 
-        assertThat(terminal.fails("coop1", "roster issue 0-98 99" + asOperator)).contains("roster withdraw 0");
+        assertThat(terminal.fails("coop1", "roster issue 0-98 99" + asOperator)).contains("16 proposals open");
         terminal.succeeds("coop1", "roster withdraw 0" + asOperator);
         terminal.succeeds("coop1", "roster issue 0-98 99" + asOperator);
     }

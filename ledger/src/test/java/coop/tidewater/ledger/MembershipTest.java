@@ -253,6 +253,22 @@ class MembershipTest {
     }
 
     @Test
+    void oneProposalTooManyClosesNoneButOneThatItsProposerHasGivenUp() {
+        var change = new Change.Issue(1, 1);
+        long first = propose(change);
+        town.perform(ledger, operator(1), new Operation.Approve(first, change));
+        for (int i = 1; i < Proposal.MAX_OPEN_PER_OPERATOR; i++) {
+            propose(change);
+        }
+        var another = new Operation.Propose(change);
+
+        assertThat(town.perform(ledger, operator(0), another).verdict()).isEqualTo(Verdict.TOO_MANY_PROPOSALS);
+        town.perform(ledger, operator(0), new Operation.WithdrawApproval(first));
+        assertThat(town.perform(ledger, operator(0), another).verdict()).isEqualTo(Verdict.DONE);
+        assertThat(enact(first)).isEqualTo(Verdict.NO_SUCH_PROPOSAL);
+    }
+
+    @Test
     void liarsAreSuspendedInBatchesOnEvidenceThatAnyoneCanCheck() {
         Roster first = ledger.roster();
         Item fork = forkOf(6).toItem();

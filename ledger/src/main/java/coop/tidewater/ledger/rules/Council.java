@@ -69,7 +69,13 @@ final class Council {
         List<Proposal> own =
                 openProposals().filter(proposal -> proposal.proposer() == seat).toList();
         if (own.size() == Proposal.MAX_OPEN_PER_OPERATOR) {
-            withdraw(own.getFirst());
+            Optional<Proposal> givenUp = own.stream()
+                    .filter(open -> !open.approvers().contains(seat))
+                    .findFirst();
+            if (givenUp.isEmpty()) {
+                return Outcome.of(Verdict.TOO_MANY_PROPOSALS);
+            }
+            withdraw(givenUp.get());
         }
         var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
         keep(Stream.concat(openProposals(), Stream.of(proposal)));

@@ -13,23 +13,23 @@ final class Knocks {
     static final int FREE_CALLS = 10;
     private static final long PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    private record Count(String address, int calls, long lastNanos) {}
+    private record Count(int calls, long lastNanos) {}
 
     private final Map<Integer, Count> counts = new HashMap<>();
     private final Map<Integer, SocketAddress> answeredAt = new HashMap<>();
 
-    /** If so, the call is counted. */
-    boolean mayCall(int peer, String address, SocketAddress resolved) {
+    /** If so, the call is counted. Another move does not begin the count anew, or an operator would only have to keep moving. */
+    boolean mayCall(int peer, SocketAddress resolved) {
         if (resolved.equals(answeredAt.get(peer))) {
             return true;
         }
         long nowNanos = System.nanoTime();
         Count last = counts.get(peer);
-        int calls = last != null && last.address().equals(address) ? last.calls() : 0;
+        int calls = last == null ? 0 : last.calls();
         if (last != null && calls >= FREE_CALLS && nowNanos - last.lastNanos() < PAUSE_NANOS) {
             return false;
         }
-        counts.put(peer, new Count(address, calls + 1, nowNanos));
+        counts.put(peer, new Count(calls + 1, nowNanos));
         return true;
     }
 

@@ -58,7 +58,8 @@ public enum Verdict {
     NOT_DUE(56, "the standing payment is not due in this month"),
     PAYER_LOCKED(57, "the payer's account is frozen or locked"),
     BANNED(58, "the member is banned from the space"),
-    OUTRANKED(59, "only an admin may remove a moderator, and nobody an admin");
+    OUTRANKED(59, "only an admin may remove a moderator, and nobody an admin"),
+    TOO_MANY_PROPOSALS(60, "the operator has 16 proposals open; withdrawing its approval of one makes room");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

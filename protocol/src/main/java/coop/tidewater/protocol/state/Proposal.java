@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** A change that waits for approvals. The proposer and the approvers are seats' ids. */
 public record Proposal(long number, int proposer, long timeMillis, Change change, List<Integer> approvers) {
-    /** One more displaces that operator's oldest, so that nobody can crowd out the others'. */
+    /** So that nobody can crowd out the others'. One more displaces only a proposal that its proposer no longer approves. */
     public static final int MAX_OPEN_PER_OPERATOR = 16;
 
     public static final long LIFETIME_MILLIS = 30L * 24 * 60 * 60 * 1000;
