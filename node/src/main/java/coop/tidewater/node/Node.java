@@ -5,7 +5,6 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
@@ -24,7 +23,6 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.Clock;
@@ -126,7 +124,8 @@ public final class Node implements AutoCloseable {
         Executor patient = threads.humblePool("intake-late", Math.max(1, cores / 2));
         // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
-        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, seat -> addressOf(seat, ledger), loop));
+        var addresses = new PeerAddresses(ledger);
+        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, addresses::of, loop));
         links.complete(mesh);
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),
@@ -155,6 +154,7 @@ public final class Node implements AutoCloseable {
         notary.enter(roster);
         var effects = new RealEffects(
                 mesh,
+                addresses,
                 ledger,
                 threads.start("donor"),
                 log,
@@ -200,14 +200,6 @@ public final class Node implements AutoCloseable {
                 .start());
         loop.start(replica, mesh::flush);
         stopwatch.report();
-    }
-
-    private static String addressOf(Seat seat, Ledger ledger) {
-        try {
-            return ledger.governance().addressOf(seat);
-        } catch (NotHeldException noStateYet) {
-            return seat.address();
-        }
     }
 
     private void announce(Genesis genesis, Start start, NodeKeys keys) {

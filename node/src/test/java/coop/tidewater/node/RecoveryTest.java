@@ -12,6 +12,7 @@ import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.action.Action;
@@ -354,6 +355,25 @@ class RecoveryTest {
         assertHoldsEverything(1);
         network.kill(0);
         payThrough(1);
+    }
+
+    @Test
+    @Tag("long")
+    void anEmptyDiskThatTakesNoCallsLearnsFromOnePeerWhereTheOthersHaveMoved() throws Exception {
+        Address second = network.rehouse(2);
+        network.start(0, 1, 2);
+        network.announceMove(2, second);
+        network.kill(1);
+        Address first = network.rehouse(1);
+        network.start(1);
+        network.announceMove(1, first);
+        payFor(3 * SNAPSHOT_BLOCKS);
+        network.rehouse(3);
+        network.wipe(3);
+
+        network.start(3);
+        awaitBack(3);
+        assertHoldsEverything(3);
     }
 
     private void startInProcess(int id, Tap tap) {

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import java.util.List;
 import java.util.Optional;
@@ -18,4 +19,9 @@ public interface Donor {
     List<Anchor> snapshots();
 
     Optional<byte[]> piece(PieceId id);
+
+    /** The newest governance record with its proof, which says where the nodes are now. */
+    default Optional<Answer> provedGovernance() {
+        return Optional.empty();
+    }
 }

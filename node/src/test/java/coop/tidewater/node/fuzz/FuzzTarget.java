@@ -24,6 +24,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Account;
@@ -126,6 +127,7 @@ enum FuzzTarget {
                 case Message.AskBlock _, Message.AskSkipped _ -> canonical(slice.bytes(), Block::decode, Block::encode);
                 case Message.AskOffer _ -> Decoder.whole(slice.bytes(), Message.Offer::decode);
                 case Message.AskEpochs _ -> Decoder.whole(slice.bytes(), Message.AskEpochs::decodeAnswer);
+                case Message.AskAddresses _ -> canonical(slice.bytes(), Answer::decode, Answer::encode);
                 case Message.AskPiece _ -> {}
             }
         }

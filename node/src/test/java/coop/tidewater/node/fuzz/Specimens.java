@@ -135,6 +135,7 @@ final class Specimens {
                         answerTo(new Message.AskBlock(1, true)),
                         new Message.AskOffer(),
                         answerTo(new Message.AskOffer()),
+                        new Message.AskAddresses(),
                         new Message.AskSkipped(1),
                         new Message.AskEpochs(0),
                         new Message.Slice(

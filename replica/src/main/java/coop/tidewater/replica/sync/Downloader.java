@@ -78,7 +78,7 @@ public final class Downloader {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
             case Message.AskSkipped block -> peer -> peer.height() >= block.height();
             case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
-            case Message.AskPiece _, Message.AskOffer _ -> _ -> true;
+            case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _ -> _ -> true;
         };
     }
 

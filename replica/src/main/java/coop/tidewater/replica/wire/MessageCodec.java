@@ -35,6 +35,7 @@ final class MessageCodec {
     private static final int PARENTS = 15;
     private static final int ASK_OFFER = 20;
     private static final int ASK_EPOCHS = 22;
+    private static final int ASK_ADDRESSES = 23;
     private static final int ASK_PIECE = 24;
     private static final int ASK_SKIPPED = 25;
     private static final int SLICE = 26;
@@ -104,6 +105,7 @@ final class MessageCodec {
             case Message.AskBlock ask ->
                 out.octet(ASK_BLOCK).varint(ask.height()).flag(ask.withBody());
             case Message.AskSkipped ask -> out.octet(ASK_SKIPPED).varint(ask.height());
+            case Message.AskAddresses _ -> out.octet(ASK_ADDRESSES);
             case Message.AskOffer _ -> out.octet(ASK_OFFER);
             case Message.AskEpochs ask -> out.octet(ASK_EPOCHS).varint(ask.fromEpoch());
             case Message.AskPiece ask -> ask.id().encode(out.octet(ASK_PIECE));
@@ -154,6 +156,7 @@ final class MessageCodec {
         return switch (kind) {
             case ASK_BLOCK -> new Message.AskBlock(in.varint(), in.flag());
             case ASK_SKIPPED -> new Message.AskSkipped(in.varint());
+            case ASK_ADDRESSES -> new Message.AskAddresses();
             case ASK_OFFER -> new Message.AskOffer();
             case ASK_EPOCHS -> new Message.AskEpochs(in.varint());
             case ASK_PIECE -> new Message.AskPiece(PieceId.decode(in));
