@@ -123,9 +123,9 @@ public final class Peers {
         return seated;
     }
 
-    /** Those to ask for what proves itself. Once most seats of this node's roster are gone, any peer will do. */
+    /** Those to ask for what proves itself. Once most seats of this node's roster are gone or have lost their disks, any peer will do. */
     public List<Peer> sources() {
-        return counted.epoch() == roster.epoch() && reachSupermajority()
+        return counted.epoch() == roster.epoch() && mayReachEnoughWitnesses()
                 ? seated
                 : connected().toList();
     }
@@ -166,6 +166,11 @@ public final class Peers {
 
     public boolean reachSupermajority() {
         return seated.size() + 1 >= roster.supermajority();
+    }
+
+    /** As {@link #reachSupermajority}, but for those that have said that they are no witnesses. They may all be as lost as this node. */
+    public boolean mayReachEnoughWitnesses() {
+        return seated.stream().filter(peer -> peer.isWitness || peer.height < 0).count() + 1 >= roster.supermajority();
     }
 
     public void claims(int id, long certifiedHeight, long ownHeight) {
