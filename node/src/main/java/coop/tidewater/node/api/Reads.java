@@ -41,6 +41,9 @@ final class Reads {
     private final OldBlocks oldBlocks;
     private final ArchiveSource archives;
 
+    /** When the archives last failed to say who used a number. */
+    private volatile long unansweredNanos = System.nanoTime();
+
     Reads(Ledger ledger, Host host, HeldReads held, LongSupplier pendingActions, OldBlocks oldBlocks) {
         this(ledger, host, held, pendingActions, oldBlocks, ArchiveSource.NONE);
     }
@@ -70,8 +73,8 @@ final class Reads {
         long position = ledger.certified().header().position();
         for (Ticket ticket : turn) {
             if (ticket.request() instanceof Request.Submit taken) {
-                Reads inTime = isTooLateForArchives(ticket) ? with(TOO_LATE) : this;
-                answerOrPassOn(ticket, inTime.conclude(Action.of(taken.action().bytes())));
+                Action action = Action.of(taken.action().bytes());
+                answerOrPassOn(ticket, isTooLateForArchives(ticket) ? concludeLate(ticket, action) : conclude(action));
             } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {
@@ -86,6 +89,11 @@ final class Reads {
     private boolean isTooLateForArchives(Ticket ticket) {
         return !archives.equals(ArchiveSource.NONE)
                 && System.nanoTime() - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
+    }
+
+    /** Archives that are only busy will give the receipt at another try. */
+    private Response concludeLate(Ticket ticket, Action action) {
+        return unansweredNanos - ticket.arrivalNanos() > 0 ? with(TOO_LATE).conclude(action) : SKIPPED;
     }
 
     void answerOrPassOn(Ticket ticket, Response response) {
@@ -168,6 +176,7 @@ final class Reads {
         if (answer(new Request.EntryOf(action.signer(), action.number())) instanceof Response.Entry entry) {
             return entry.transaction().id().equals(action.id()) ? new Response.Receipted(entry.receipt()) : closed;
         }
+        unansweredNanos = System.nanoTime();
         return isFillingIn ? SKIPPED : closed;
     }
 
