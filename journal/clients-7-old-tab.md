@@ -10,4 +10,4 @@ Found by a review. Twins: clients-1, clients-20.
 
 **Test.** `web/browser/tabs.test.ts`. The review's own test failed before the fix.
 
-**Cost.** The names in the browser's storage have changed.
+**Cost.** The names in the browser's storage have changed. A tester found that the new page then forgot the account's number and a waiting payment, so `old-shelf.ts` moves them at the start; the last test of `tabs.test.ts` shows that.

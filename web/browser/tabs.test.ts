@@ -1,5 +1,6 @@
 /** A tab that was left open with an earlier key must spoil nothing of the key that has taken its place. */
 import { expect } from "@playwright/test";
+import { Action, actionId, toHex } from "../src/index.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 
@@ -51,4 +52,28 @@ test("a statement holds no line of the account that this browser had before", as
   await expect(person.balance).toHaveText("1,007 credits");
 
   await expect(person.statement).toHaveText([/From 2-92.*\+7/]);
+});
+
+test("a payment that an earlier page left waiting is taken up", async ({ browser, network }) => {
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  const action = await network.member("alice").sign({ kind: "transfer", recipient: 1n, amount: 100n });
+  await alice.page.evaluate(
+    async ({ member, id, hex }) => {
+      for (const name of Object.keys(localStorage))
+        if (/member\/[0-9a-f]{64}/.test(name)) localStorage.removeItem(name);
+      localStorage.setItem(`${member}/account`, "0");
+      localStorage.setItem(`${member}/outbox/${id}`, hex);
+      const { result } = await new Promise<IDBOpenDBRequest>((opened) => {
+        const request = indexedDB.open("commons-shelf");
+        request.onsuccess = () => opened(request);
+      });
+      const clearing = result.transaction("facts", "readwrite");
+      clearing.objectStore("facts").clear();
+      await new Promise((cleared) => clearing.addEventListener("complete", cleared));
+    },
+    { member: `commons/${network.id}/member`, id: toHex(actionId(action)), hex: toHex(Action.encode(action)) },
+  );
+  await alice.page.reload();
+  await expect(alice.log).toContainText("Saved: Pay 100 credits");
+  await expect(alice.balance).toHaveText("900 credits");
 });

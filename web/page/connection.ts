@@ -20,7 +20,7 @@ const DISCOVER_AGAIN_MILLIS = 7 * 86_400_000;
 const DISCOVER_AFTER_MILLIS = 3_000;
 const SHOW_FIRST_MILLIS = 50;
 
-const ifSoon = (work: Promise<unknown>) => Promise.race([work.catch(() => {}), pause(RECALL_WAIT_MILLIS)]);
+export const ifSoon = (work: Promise<unknown>) => Promise.race([work.catch(() => {}), pause(RECALL_WAIT_MILLIS)]);
 
 /** The network that this browser trusts, and how its nodes have been behaving. */
 export class Connection {

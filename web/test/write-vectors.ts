@@ -327,6 +327,7 @@ const vectors = {
     sheet("a row with another separator", "account,credits\n1-95,70\n3-89;900\n"),
     sheet("a column that is named twice", "account,credits,credits\n1-95,970,70\n"),
     sheet("a thousand with its comma", "account,credits\n1-95,1,000\n"),
+    sheet("digits after a closing quote", 'account,credits\n1-95,"70"0\n'),
     sheet("no credits", "account,credits\n1-95,0\n"),
     sheet("no rows", "account,credits\n"),
   ],
