@@ -23,7 +23,8 @@ and a creator stops paying for itself at two pledges that nobody has confirmed.
 **Tests.** `OneLiarsHoardTest`, `HoardBeyondASponsorsMeansTest`; `RivalHoardsTest`, where the honest nodes must confirm each other's tips, also through a loss of power; `AvailabilityTest` for each clause of the rule.
 The mutants `hoards-built-on`, `pledges-without-a-limit` and `tips-never-confirmed` take clauses away. The random seeds now draw `Hoards`.
 
-**Reruns.** RERUN2
+**Reruns.** The script that showed it on four real processes now has a receipt after the liar has gone. 1,000 seeds with hoards pass.
 
 **Cost.** Four new messages between peers, which are sent only in an overdue round. A hoard still stops the rounds for some seconds, and for as long as it takes to move at a peer's share of the link.
-A creator can have at most a pledge of payload unordered, which is 3 s of the target link. COST
+A creator can have at most a pledge of payload unordered, which is 3 s of the target link.
+Of the scenarios' figures, one moved by more than 12%: `fork-bomb` without suspension sends 41 Mbit/s for 36. Three planted bugs were no longer caught, since the way from the bottom up made up for them; they now take that away too.

@@ -11,6 +11,10 @@ Found by a review.
 **Tests.** `EventBufferTest.anEventOfMoreItemsThanCouldBeSoundIsRefused`; `UncertifiedRoundsTest`, with the mutant `forgiven-before-certified`; `CostlyItemsTest`, on real processes, which is kept out of CI and runs with `-DexcludedGroups=none -Dhoards=all`.
 The random seeds draw empty items too.
 
-**Reruns.** RERUN3
+**Reruns.** The script that showed it, on four real processes with 1 GB each and a very busy machine. With empty items every payment got its receipt. With bad signatures, or one good payment repeated, no node died,
+and the graph stayed under 600 events.
+
+**What is left.** In those two, receipts stopped for 30 s or more at a time, and with bad signatures for as long as the liar went on and at least 40 s after. Its allowance of some 50 MB takes a minute of a core to check. Nodes should stop building on a
+forger once its forgery is ordered, and check a repeated item once. Neither was tried.
 
 **Cost.** A rule of validity between peers, which no honest event breaks. A node's own events carry no payload once 50 to 100 of them are uncertified. The scenarios keep their limits, the overloads among them.
