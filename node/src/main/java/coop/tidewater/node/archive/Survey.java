@@ -9,11 +9,16 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
@@ -27,43 +32,50 @@ final class Survey {
     private final LedgerClient client;
     private volatile boolean hasDiscovered;
 
-    /** It is asked first, so that a node which hangs costs its time only once. */
-    private volatile int lastGiver;
+    /** Those that did not answer in time when they were last asked. They are asked last, so that one which hangs costs its time only once. */
+    private final Set<NodeClient> silent = ConcurrentHashMap.newKeySet();
 
     Survey(LedgerClient client) {
         this.client = client;
     }
 
     Optional<List<Block>> blocks(long fromHeight) {
-        return ask(node -> node.blocks(fromHeight).thenApply(blocks -> {
-            if (blocks.isEmpty()) {
-                throw new LedgerException(Problem.Code.BEHIND, "it has no block " + fromHeight);
-            }
-            return blocks;
-        }));
+        return ask(
+                0,
+                node -> node.blocks(fromHeight).thenApply(blocks -> {
+                    if (blocks.isEmpty()) {
+                        throw new LedgerException(Problem.Code.BEHIND, "it has no block " + fromHeight);
+                    }
+                    return blocks;
+                }));
     }
 
+    /** Each page begins at another node, or they would fill the link of the one that may alone have the blocks and lines. */
     Optional<Answer> page(long number) {
-        return ask(node -> node.answer(new Query.OfPage(number), client.position()));
+        return ask(number, node -> node.answer(new Query.OfPage(number), client.position()));
     }
 
     /** Empty if it is lost. It throws if that is not known. */
-    private <T> Optional<T> ask(Function<NodeClient, CompletableFuture<T>> request) {
+    private <T> Optional<T> ask(long first, Function<NodeClient, CompletableFuture<T>> request) {
         if (!hasDiscovered) {
             client.discover().join();
             hasDiscovered = true;
         }
-        List<NodeClient> nodes = client.nodes();
+        var nodes = new ArrayList<>(client.nodes());
+        Collections.rotate(nodes, -(int) (first % nodes.size()));
+        nodes.sort(Comparator.comparing(Set.copyOf(silent)::contains));
         var doubts = new ArrayList<CompletionException>();
-        for (int first = lastGiver, i = 0; i < nodes.size(); i++) {
-            int node = (first + i) % nodes.size();
+        for (NodeClient node : nodes) {
+            silent.remove(node);
             try {
-                T given = request.apply(nodes.get(node))
+                T given = request.apply(node)
                         .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS)
                         .join();
-                lastGiver = node;
                 return Optional.of(given);
             } catch (CompletionException e) {
+                if (e.getCause() instanceof TimeoutException) {
+                    silent.add(node);
+                }
                 if (!saysItIsLacking(e)) {
                     doubts.add(e);
                 }
