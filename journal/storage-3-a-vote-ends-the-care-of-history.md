@@ -1,0 +1,27 @@
+# storage-3: after a vote to release, one failed request made an archive give up all earlier history
+
+Found by a review, and as promises-3 by the check from outside.
+
+**How it showed.** An archive whose node lacked the first blocks left out all 1,837 up to the vote, though that node had the last several hundred. A node that was not ready for one request cost 256 blocks, and one lost text 40 pages. A flipped bit in a segment from before the vote was never mended.
+
+**Cause.** `Archiver` took any failure for "no node gives it", and jumped to the end of all that was waived. The scrubber passed over every waived segment, stored or not.
+
+**Fix.** - A `Survey` asks every known node, and those with a public address. A thing is lost only if none gives it and at least half answer `archived`. The end of a lost stretch is searched for.
+- A fourth thread keeps trying for all that is left out, from the nodes and the seed. When the first gap closes, its lines are written too.
+- The scrubber checks all that is stored. If nobody has a damaged segment, its whole blocks are kept. If nobody has a damaged page, it stays, and erased texts are blanked in place. Neither holds up the attestation, nor an erasure.
+
+An archive cannot ask a node whose address it does not have. If its only node took a snapshot after the vote and no operator has named a public address, it leaves out what that node lacks, says so, and takes it once it is given another node.
+
+**Test.** `ReleaseVoteTest`: `oneLostText…`, `aNodeThatIsAway…`, `anArchiveStillMends…`, `damageThatNobodyCanMend…` and `whatWasLeftOut…`. The review's forms of the first three failed on the old code.
+
+**Rerun.** The review's script on four real nodes (a vote, an archive whose node lacks the first blocks, then new disks for all) now exits with 0: the archive left out only blocks 1 to 608, which its one node lacked. Its script with a flipped bit exits with 0.
+
+The check from outside (`--seed 9089 --nodes 4 --rate 50 --trial texts-in-turn,recall,release --control`) was run without the fix of storage-1, so that there was a gap. Each run showed something more to mend:
+
+1. The archive did not attest within 90 s: it waited for its pages first. Now a thread of its own attests, and the lines do not wait for the pages (`ArchiveFaultsTest.blocksAreAttestedTo…`).
+2. The three promises about a release were kept. But it gave up the lines of 2,075 blocks that it held, while it was fetching pages over a link of 10 Mbit/s. Now it does so only if every node answers promptly, or after ten minutes (`ReleaseVoteTest.linesAreNotGivenUp…`).
+3. It kept those lines, but was too slow again, as all pages came from the one node that had them. Now each page begins at another node. No run has finished with that yet.
+
+With the fix of storage-1 that command leaves no gap, and kept those three promises. It broke `each node gives what the archive holds` seven times before the vote, with `overloaded` or silence on the thin links. The cause of that is not settled; the ration of door-10 may have a part in it.
+
+**Cost.** Format: the objects `gaps` and `damaged/`. After a vote, an archive spends up to a twentieth of one thread asking for what is lost, for good.
