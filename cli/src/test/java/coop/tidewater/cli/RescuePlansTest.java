@@ -122,19 +122,40 @@ class RescuePlansTest {
                 .raw(Arrays.copyOf(thin, startOfOffers(thin)))
                 .raw(Arrays.copyOfRange(whole, startOfOffers(whole), whole.length))
                 .toBytes();
-        Files.write(shared("plan"), forged);
-        Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
-        plan = Hash.of(new Encoder()
-                        .text("commons/rescue-plan/1")
-                        .raw(network.bytes())
-                        .raw(forged))
-                .toString();
+        propose(forged);
         without = "";
 
         each("endorse", BUT_THE_BEST);
         assertThat(fails("endorse", BEST)).contains("would lose block");
         assertThat(fails("sign", STALE)).contains("[2] have not endorsed");
         assertNobodySigns();
+    }
+
+    /** Its blocks are true, and lead into the present epoch. But it would have the seats of the one before endorse them, with their keys. */
+    @Test
+    void aPlanThatKeepsBackAChangeOfRosterIsNotEndorsed() throws IOException {
+        each("offer", ALL);
+        plan(BEST);
+        var earlier = new Decoder(Files.readAllBytes(shared("plan")));
+        Stream.of("endorse", "sign", "finish", "offer").forEach(step -> each(step, ALL));
+        plan(BEST);
+        var present = new Decoder(Files.readAllBytes(shared("plan")));
+        present.bytes(Integer.MAX_VALUE);
+        propose(new Encoder()
+                .bytes(earlier.bytes(Integer.MAX_VALUE))
+                .list(
+                        Stream.of(earlier, present)
+                                .flatMap(in -> in.list(Integer.MAX_VALUE, BlockHeader::decode).stream())
+                                .toList(),
+                        BlockHeader::encode)
+                .raw(present.raw(present.remaining()))
+                .toBytes());
+        for (int id : HONEST) {
+            // Or it would refuse because it has signed the earlier restart, as after a plain change of roster it has
+            // not.
+            Files.deleteIfExists(node(id).lastSigned().file());
+            assertThat(fails("endorse", id)).contains("but epoch 1 has begun");
+        }
     }
 
     @Test
@@ -295,6 +316,16 @@ class RescuePlansTest {
         without = "2";
         plan(LIAR);
         Files.move(hidden, shared("2.offer"));
+    }
+
+    private void propose(byte[] forged) throws IOException {
+        Files.write(shared("plan"), forged);
+        Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
+        plan = Hash.of(new Encoder()
+                        .text("commons/rescue-plan/1")
+                        .raw(network.bytes())
+                        .raw(forged))
+                .toString();
     }
 
     private void assertNobodySigns() {
