@@ -20,7 +20,8 @@ The check from outside (`--seed 9089 --nodes 4 --rate 50 --trial texts-in-turn,r
 
 1. The archive did not attest within 90 s: it waited for its pages first. Now a thread of its own attests, and the lines do not wait for the pages (`ArchiveFaultsTest.blocksAreAttestedTo…`).
 2. The three promises about a release were kept. But it gave up the lines of 2,075 blocks that it held, while it was fetching pages over a link of 10 Mbit/s. Now it does so only if every node answers promptly, or after ten minutes (`ReleaseVoteTest.linesAreNotGivenUp…`).
-3. It kept those lines, but was too slow again, as all pages came from the one node that had them. Now each page begins at another node. No run has finished with that yet.
+3. It kept those lines, but was too slow again, as all pages came from the one node that had them. Now each page begins at another node. 
+4. It went on in time, with the lines of all its blocks, and passed the audit. **But it had left out one segment that a node gave**, in the middle of the gap, where that node had taken two snapshots. The search in growing steps passes over such a stretch, and the fourth thread had not come to it a minute later. **That much is open:** a node that prunes may drop it first. It has no test yet.
 
 With the fix of storage-1 that command leaves no gap, and kept those three promises. It broke `each node gives what the archive holds` seven times before the vote, with `overloaded` or silence on the thin links. The cause of that is not settled; the ration of door-10 may have a part in it.
 
