@@ -8,7 +8,9 @@ Found by a tester, in the fix of [operate-2](operate-2-a-lying-planner.md).
 
 **The fix.** Both refuse a plan for an earlier epoch than the node's own ledger, or any offer in the folder, proves.
 
-**The test.** `RescuePlansTest.aPlanThatKeepsBackAChangeOfRosterIsNotEndorsed`. It was not run without the fix, and the first case was not run again.
+**The test.** `RescuePlansTest.aPlanThatKeepsBackAChangeOfRosterIsNotEndorsed`. It fails without the fix.
+
+**The first case again.** With the seat that had joined, on five real processes, the forged plan got one signature and no certificate, and nothing was contradicted. That run stops there, with no honest plan after it. The case of the retired key was not run again.
 
 **The cost.** Every node reads the rosters in every offer.
 
