@@ -86,7 +86,7 @@ class NaiveTwinTest {
     }
 
     /** The index has every line, and the lines explain every balance. */
-    private static void checkLines(RandomHistory history, Ledger ledger) {
+    static void checkLines(RandomHistory history, Ledger ledger) {
         for (long account = 0; account < history.naive.accountList.size(); account++) {
             Account record = history.naive.accountList.get((int) account);
             var lines = new ArrayList<StatementLine>();

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -43,6 +44,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One ledger is restored from another, by hand, in a history that posts and erases all the time. */
 class SnapshotTest {
@@ -124,6 +126,64 @@ class SnapshotTest {
                     .allSatisfy(
                             id -> assertThat(restarted.receipt(id)).isPresent().isEqualTo(donor.receipt(id)));
         }
+    }
+
+    /** The blocks come in any order, and power is lost at any moment. */
+    @Test
+    @ExpectedToFail(value = "history-1: skipped blocks get no lines", withExceptions = NoSuchElementException.class)
+    void aNewDiskHasEveryLineOnceItHasWhatItSkipped() {
+        advance(donor, history.blocks());
+        for (int seed = 0; seed < 5; seed++) {
+            var store = new MemoryStore();
+            Ledger ledger = open(store);
+            restoreHotState(ledger);
+            fetchAll(ledger);
+            advance(ledger, history.blocks());
+            ledger.sync();
+
+            NaiveTwinTest.checkLines(history, filledIn(ledger, store, new Random(seed)));
+            store.losePower();
+            NaiveTwinTest.checkLines(history, open(store));
+        }
+    }
+
+    /** Gives the ledger of the last start. */
+    private Ledger filledIn(Ledger first, MemoryStore store, Random random) {
+        Ledger ledger = first;
+        for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
+            long height = Math.min(gap.get().lastHeight(), gap.get().firstHeight() + random.nextInt(4));
+            ledger.keepSkipped(donor.blocks(height, 1).getFirst());
+            if (random.nextInt(40) == 0) {
+                store.losePower(random.nextInt(store.unsyncedWrites() + 1));
+                ledger = open(store);
+            }
+        }
+        return ledger;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "history-1: nothing tells where the accounts' lines had got to at the released height",
+            withExceptions = NoSuchElementException.class)
+    void aNewDiskHasTheLinesAboveWhatIsReleased() {
+        var town = new Town();
+        Ledger source = Ledger.open(town.genesis, town.founded.copy(), Runnable::run, new Cadence(1, 1, 1, 1));
+        town.perform(source, 0, new Operation.Transfer(1, 1));
+        town.vote(source, new Change.ReleaseHistory());
+        town.perform(source, 0, new Operation.Transfer(1, 1));
+        long paid = source.applied().position();
+        IntStream.range(0, 3).forEach(_ -> town.order(source));
+        Ledger ledger = Ledger.open(town.genesis, new MemoryStore());
+
+        ledger.restore(source.snapshots().getFirst(), List.of());
+        for (PieceId id; (id = nextWanted(ledger)) != null; ) {
+            ledger.take(id, source.piece(id).orElseThrow());
+        }
+        source.blocks(ledger.arrears().gap().get().firstHeight(), Long.MAX_VALUE)
+                .forEach(ledger::keepSkipped);
+
+        assertThat(ledger.arrears().isNone()).isTrue();
+        assertThat(ledger.lines().volumeAt(paid).orElseThrow().positionOf(0, 1)).hasValue(paid);
     }
 
     @Test

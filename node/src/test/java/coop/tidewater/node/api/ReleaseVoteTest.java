@@ -15,6 +15,7 @@ import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -301,6 +302,77 @@ class ReleaseVoteTest extends WithAnArchive {
         passTo(2 * SEGMENT);
         var blocks = new Store();
         new Archiver(blocks, Optional.empty(), client, Optional.empty()).catchUp();
+
+        var archiver = new Archiver(archive, Optional.of(blocks), clientOf(onANewDisk()), Optional.empty());
+        archiver.catchUp();
+
+        assertThat(archiver.held().height()).isEqualTo(2 * SEGMENT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "history-2: it asks for a new account's chain", withExceptions = CompletionException.class)
+    void anArchiveWithAGapGoesOnAfterNewDisksThoughAccountsHaveBeenOpened() throws IOException {
+        archivePastAGap();
+        long earlier = openAnAccount();
+        passTo(3 * SEGMENT);
+        caughtUp();
+        long later = openAnAccount();
+        payTo(earlier);
+        payTo(later);
+
+        assertThatTheArchiveGoesOnAfterNewDisks();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "history-2: nothing tells where a dormant account's lines had got to at the vote",
+            withExceptions = CompletionException.class)
+    void anArchiveWithAGapGoesOnAfterNewDisksThoughADormantAccountIsPaid() throws IOException {
+        archivePastAGap();
+        payTo(2);
+
+        assertThatTheArchiveGoesOnAfterNewDisks();
+    }
+
+    /** The accounts 0 and 1 and the operators have lines on both sides of its end, and account 2 only in the gap. */
+    private void archivePastAGap() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        payTo(2);
+        passTo(SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        listTheArchive();
+        pay();
+        passTo(2 * SEGMENT);
+        assertThat(caughtUp().held().height()).isEqualTo(2 * SEGMENT);
+    }
+
+    private long openAnAccount() {
+        var appointment = new Operation.AppointSteward(NewKey.forEnrolment(ScriptedNode.KEY));
+        return node.order(List.of(node.sign(MEMBERS, appointment)))
+                .outcome(0)
+                .created()
+                .orElseThrow();
+    }
+
+    private void payTo(long account) {
+        node.order(List.of(node.sign(0, new Operation.Transfer(account, 1))));
+    }
+
+    private void assertThatTheArchiveGoesOnAfterNewDisks() throws IOException {
+        passTo(4 * SEGMENT);
+        ScriptedNode restored = onANewDisk();
+        long first = restored.ledger.arrears().gap().orElseThrow().firstHeight();
+        node.ledger.blocks(first, Long.MAX_VALUE).forEach(restored.ledger::keepSkipped);
+        assertThat(restored.ledger.arrears().isNone()).isTrue();
+        client = clientOf(restored);
+
+        assertThat(caughtUp().held().height()).isEqualTo(4 * SEGMENT);
+        assertThat(audit().linesHeight()).isEqualTo(4 * SEGMENT);
+    }
+
+    private ScriptedNode onANewDisk() throws IOException {
         ScriptedNode restored = closedAfterwards(ScriptedNode.keepingLittle());
         restored.ledger.restore(node.ledger.snapshots().getFirst(), List.of());
         while (restored.ledger.isRestoring()) {
@@ -310,11 +382,7 @@ class ReleaseVoteTest extends WithAnArchive {
                     .forEach(
                             id -> restored.ledger.take(id, node.ledger.piece(id).orElseThrow()));
         }
-
-        var archiver = new Archiver(archive, Optional.of(blocks), clientOf(restored), Optional.empty());
-        archiver.catchUp();
-
-        assertThat(archiver.held().height()).isEqualTo(2 * SEGMENT);
+        return restored;
     }
 
     /** The archive took the first page early, and lost the second to a vote. The other 1,022 came later. */
