@@ -8,8 +8,8 @@ Found by the check from outside. Its twin for blocks is storage-1.
 a block holds all that later blocks need. Query 22 gives a post's record without its text, and both libraries make erasures from it, so that a post whose text is lost can be erased.
 
 **Tests.** `OldPostsTest.noBlockWaitsForAFullPageAndEveryBlockForTheOpenOne`, which fails with the old rule; `aPostOnAFullPageCanBeErasedThoughItsTextIsLost`; and `RecoveryTest.aNodeIsNotBackUntil...`.
-Tests that erased founding posts without a proof now give one. The simulator's clients do so only in runs with a lost disk or with archives: longer actions would have changed the course of every other seed.
-In those others only erasures on the last page succeed now.
+Tests that erased founding posts without a proof now give one. So do the simulator's clients. Their longer actions changed the course of every seed, and `OpenElectionTest` failed: its second of split votes no longer opened an election.
+For a while the proofs were therefore left out of most plans, which a tester rightly called a weaker workload. They are back. The test now splits votes from second 2 and not 3, with the same seed and limits. One second had opened an election in 19 traces of 20.
 
 **Rerun.** `outside.js run --seed 9161 --nodes 4 --rate 50 --trial texts-in-turn,recall`: the network goes on, the archive catches up, and 30 of 32 rows are kept. **It still exits with 1.** In the questions about the past, over uplinks of
 10 Mbit/s and on an overloaded machine, nodes were silent for too long: "every statement is still given" broke twice, and "each node gives what the archive holds" 101 times. The cause of that is not established.

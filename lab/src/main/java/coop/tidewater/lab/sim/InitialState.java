@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * A founded network: its genesis, and a way to give each node its disk.
  *
  * @param emptyLedger lack even the founding state
- * @param erasureOf a founding post
+ * @param erasureOf a founding post, as a client makes it that read the post at the genesis
  * @param governance changes the roster, if the ledgers are stand-ins
  */
 record InitialState(
@@ -62,21 +62,8 @@ record InitialState(
                         .toList());
         Genesis.Discipline discipline = plan.membership().discipline();
         return plan.isRealistic()
-                ? real(
-                        cast,
-                        roster,
-                        discipline,
-                        retentionOf(plan),
-                        SimulatedArchives.Archiving.of(plan),
-                        mayLackOldPages(plan))
+                ? real(cast, roster, discipline, retentionOf(plan), SimulatedArchives.Archiving.of(plan))
                 : standIn(roster, discipline);
-    }
-
-    /** There erasures carry their proofs. Elsewhere they go without, and only those on the last page succeed. */
-    private static boolean mayLackOldPages(Plan plan) {
-        return plan.faultWindows().stream()
-                .map(Plan.FaultWindow::fault)
-                .anyMatch(fault -> fault instanceof SimFault.LostDisk || fault instanceof SimulatedArchives.Archiving);
     }
 
     /** Where there are archives, the nodes keep as little as they may. */
@@ -110,8 +97,7 @@ record InitialState(
             Roster roster,
             Genesis.Discipline discipline,
             Retention retention,
-            SimulatedArchives.Archiving archiving,
-            boolean provesErasures) {
+            SimulatedArchives.Archiving archiving) {
         var store = new MemoryStore();
         try (Founding founding = Founding.inStore(store, FOUNDED_MILLIS)) {
             CastFounding.add(cast, founding, StandInSigner::keyOf);
@@ -135,11 +121,8 @@ record InitialState(
                     random -> new RealLedger(
                             genesis, new MemoryStore(), retention, StandInSigner.checker(genesis.hash()), random),
                     random -> new RealLog(genesis.hash(), random),
-                    post -> provesErasures
-                            ? Operation.Erase.of(
-                                    post,
-                                    founded.read(new Query.OfPostRecord(post)).proof())
-                            : new Operation.Erase(post),
+                    post -> Operation.Erase.of(
+                            post, founded.read(new Query.OfPostRecord(post)).proof()),
                     Optional.empty());
         }
     }

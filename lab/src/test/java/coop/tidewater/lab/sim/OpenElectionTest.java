@@ -37,7 +37,8 @@ class OpenElectionTest {
         return new Script(NODES)
                 .withoutSuspension()
                 .withRules(new Rules(Rules.MAX_STANDARD_DEPTH, rounds, Judges.ANY).withDraws(draws))
-                .during(3, 4, new SimFault.SplitVotes());
+                // One second of it leaves no election open in about one trace of twenty, and then nothing is tested.
+                .during(2, 4, new SimFault.SplitVotes());
     }
 
     @Test
