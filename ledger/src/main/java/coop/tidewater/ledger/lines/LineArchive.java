@@ -3,7 +3,10 @@ package coop.tidewater.ledger.lines;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.Gaps;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
@@ -102,13 +105,32 @@ public final class LineArchive {
         var gaps = new ArrayList<>(catalogue.gaps());
         if (first.height() > height() + 1) {
             gaps.add(new LineCatalogue.Gap(
-                    height(), catalogue.position(), first.height() - 1, first.firstPosition() - 1, false));
+                    height(),
+                    catalogue.position(),
+                    first.height() - 1,
+                    first.firstPosition() - 1,
+                    false,
+                    LineCatalogue.Gap.NO_ACCOUNT));
+        }
+        if (!gaps.isEmpty() && gaps.getLast().firstNewAccount() == LineCatalogue.Gap.NO_ACCOUNT) {
+            gaps.add(gaps.removeLast().withFirstNewAccount(firstAccountOpenedIn(blocks)));
         }
         var volumes = new ArrayList<>(catalogue.volumes());
-        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapEndBefore(first.height()), Map.of()));
+        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapBefore(first.height()), Map.of()));
         List<LineCatalogue.Volume> retired = mergeNewest(volumes, chains);
         publish(new LineCatalogue(volumes, retired, gaps));
         table = chains;
+    }
+
+    private static long firstAccountOpenedIn(List<Block> blocks) {
+        return blocks.stream()
+                .flatMap(block -> BlockBody.of(block).leaves().stream())
+                .filter(leaf -> leaf.transaction() instanceof Action action
+                        && (action.operation() instanceof Operation.Enrol
+                                || action.operation() instanceof Operation.AppointSteward))
+                .flatMapToLong(leaf -> leaf.outcome().created().stream())
+                .findFirst()
+                .orElse(LineCatalogue.Gap.NO_ACCOUNT);
     }
 
     /**
@@ -176,8 +198,9 @@ public final class LineArchive {
         long height = place == 0 ? 0 : next.volumes().get(place - 1).height();
         while (height < volume.height()) {
             List<Block> blocks = blocksAfter(height, volume.height(), next);
-            long gapEnd = next.gapEndBefore(blocks.getFirst().header().height());
-            drafts.add(write(DRAFT_LEVEL, blocks, chains, gapEnd, bridges));
+            Optional<LineCatalogue.Gap> gap =
+                    next.gapBefore(blocks.getFirst().header().height());
+            drafts.add(write(DRAFT_LEVEL, blocks, chains, gap, bridges));
             mergeNewestDrafts(drafts);
             height = drafts.getLast().height();
         }
@@ -239,18 +262,24 @@ public final class LineArchive {
     }
 
     private LineCatalogue.Volume write(
-            int level, List<Block> blocks, ChainTable chains, long gapEnd, Map<Bridges.Key, LineChain> known) {
+            int level,
+            List<Block> blocks,
+            ChainTable chains,
+            Optional<LineCatalogue.Gap> gap,
+            Map<Bridges.Key, LineChain> known) {
+        long gapEnd = gap.map(LineCatalogue.Gap::position).orElse(0L);
+        long firstNewAccount = gap.map(LineCatalogue.Gap::firstNewAccount).orElse(0L);
         BlockHeader last = blocks.getLast().header();
         var ofBlocks = new ArrayList<SortedGroups>();
         var bridges = new Encoder();
         for (Block block : blocks) {
             BlockLines lines = BlockLines.of(block);
-            // An account may have had lines in the gap, so its chain is asked for when its first line after the gap
-            // comes.
+            // An older account may have had lines in the gap, so its chain is asked for with its first line after it.
             askAll(
                     lines.accounts()
-                            .filter(account ->
-                                    gapEnd > 0 && chains.get(account).chain().position() <= gapEnd),
+                            .filter(account -> gapEnd > 0
+                                    && account < firstNewAccount
+                                    && chains.get(account).chain().position() <= gapEnd),
                     account -> Optional.ofNullable(known.get(new Bridges.Key(gapEnd, account)))
                             .orElseGet(() ->
                                     network.chainAt(account, block.header().firstPosition() - 1)),

@@ -4,6 +4,7 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -65,14 +66,23 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
      * position, up to the second.
      *
      * @param isFilled it has got them since, and that volume has their lines
+     * @param firstNewAccount the first that is known to have been opened after them. No account from there on had a line in them
      */
-    record Gap(long afterHeight, long afterPosition, long height, long position, boolean isFilled) {
+    record Gap(
+            long afterHeight, long afterPosition, long height, long position, boolean isFilled, long firstNewAccount) {
+        /** No account has so high a number. */
+        static final long NO_ACCOUNT = Long.MAX_VALUE;
+
         Gap filled() {
-            return new Gap(afterHeight, afterPosition, height, position, true);
+            return new Gap(afterHeight, afterPosition, height, position, true, firstNewAccount);
+        }
+
+        Gap withFirstNewAccount(long account) {
+            return new Gap(afterHeight, afterPosition, height, position, isFilled, account);
         }
 
         private static Gap decode(Decoder in) {
-            return new Gap(in.varint(), in.varint(), in.varint(), in.varint(), in.flag());
+            return new Gap(in.varint(), in.varint(), in.varint(), in.varint(), in.flag(), in.varint());
         }
 
         private void encode(Encoder out) {
@@ -80,7 +90,8 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
                     .varint(afterPosition)
                     .varint(height)
                     .varint(position)
-                    .flag(isFilled);
+                    .flag(isFilled)
+                    .varint(firstNewAccount);
         }
     }
 
@@ -121,13 +132,9 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
         return volumes.isEmpty() ? 0 : volumes.getLast().position;
     }
 
-    /** The last position of the last gap below that block, or 0. A filled one counts: the later tables of chains know nothing of it. */
-    long gapEndBefore(long height) {
-        return gaps.stream()
-                .filter(gap -> gap.height < height)
-                .mapToLong(Gap::position)
-                .max()
-                .orElse(0);
+    /** The last gap below that block. A filled one counts: the later tables of chains know nothing of it. */
+    Optional<Gap> gapBefore(long height) {
+        return gaps.reversed().stream().filter(gap -> gap.height < height).findFirst();
     }
 
     /** They come first. */

@@ -310,7 +310,6 @@ class ReleaseVoteTest extends WithAnArchive {
     }
 
     @Test
-    @ExpectedToFail(value = "history-2: it asks for a new account's chain", withExceptions = CompletionException.class)
     void anArchiveWithAGapGoesOnAfterNewDisksThoughAccountsHaveBeenOpened() throws IOException {
         archivePastAGap();
         long earlier = openAnAccount();
