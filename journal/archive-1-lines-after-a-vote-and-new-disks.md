@@ -7,6 +7,6 @@ every block since the vote, but writes no lines of them, and so attests to nothi
 
 **Cause.** Lines hang from each account's chain. After a gap an archive learns those chains from the nodes' lines, and a node that comes back fetches the blocks that it skipped, but not their lines.
 
-**Fix.** None was tried. A returning node must also fetch the unreleased lines, or the chains at the released height, from which it could write them. Until then, run an archive right after a vote, before any disk is replaced.
+**Fix.** None yet. A returning node must also fetch the unreleased lines, or the chains at the released height, from which it could write them. history-1 does that where nothing is released, and has a design for this case. Until then, run an archive right after a vote, before any disk is replaced.
 
 **Test.** `ReleaseVoteTest.theFirstArchiveMayComeAfterAVoteAndNewDisks` is expected to fail.

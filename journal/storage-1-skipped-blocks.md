@@ -24,4 +24,4 @@ where there are none. It asks for 32 blocks at a time, so by arithmetic it gets 
 | Four real nodes, 650 to 1,700 blocks, from the empty disk until all serve | 15 to 31 s |
 | The same with 30 MB of posts and uplinks of 10 Mbit/s, until `/ready` | 28 to 37 s. It was 5 to 12 s when `/ready` did not wait |
 
-A load balancer that goes by `/ready` leaves such a node out for that long, and leaves out all nodes while a block or a text is on none. The lines of skipped blocks are not made again, so their statements need an archive.
+A load balancer that goes by `/ready` leaves such a node out for that long, and leaves out all nodes while a block or a text is on none. The lines of skipped blocks are history-1.

@@ -130,7 +130,6 @@ class SnapshotTest {
 
     /** The blocks come in any order, and power is lost at any moment. */
     @Test
-    @ExpectedToFail(value = "history-1: skipped blocks get no lines", withExceptions = NoSuchElementException.class)
     void aNewDiskHasEveryLineOnceItHasWhatItSkipped() {
         advance(donor, history.blocks());
         for (int seed = 0; seed < 5; seed++) {
@@ -145,6 +144,50 @@ class SnapshotTest {
             store.losePower();
             NaiveTwinTest.checkLines(history, open(store));
         }
+    }
+
+    /** The second gap goes on from the chains on the disk, and begins with blocks whose lines the ledger has already. */
+    @Test
+    void theLinesOfTwoGapsInARowAreWholeWheneverPowerIsLost() {
+        advance(donor, 60);
+        var moments = new ArrayList<MemoryStore>();
+        Ledger ledger = openNoting(new MemoryStore(), moments);
+        restoreHotState(ledger);
+        fetchAll(ledger);
+        advance(donor, history.blocks());
+        advance(ledger, ledger.applied().height() + 1);
+        restoreHotState(ledger);
+        fetchAll(ledger);
+        advance(ledger, history.blocks());
+        ledger.sync();
+        moments.clear();
+
+        for (Block block : donor.blocks(1, Long.MAX_VALUE)) {
+            ledger.keepSkipped(block);
+            ledger.arrears();
+        }
+
+        assertThat(ledger.arrears().isNone()).isTrue();
+        for (MemoryStore moment : moments) {
+            NaiveTwinTest.checkLines(history, filledIn(open(moment), moment, new Random(0)));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "history-1: the chains of its own checkpoint go with the old state",
+            withExceptions = NoSuchElementException.class)
+    void aLedgerThatFellBehindHasEveryLineOnceItHasWhatItSkipped() {
+        advance(donor, history.blocks());
+        MemoryStore store = history.town.founded.copy();
+        Ledger ledger = open(store);
+        advance(ledger, 12);
+        restoreHotState(ledger);
+        fetchAll(ledger);
+        advance(ledger, history.blocks());
+        ledger.sync();
+
+        NaiveTwinTest.checkLines(history, filledIn(ledger, store, new Random(0)));
     }
 
     /** Gives the ledger of the last start. */

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * The lines that a node keeps, of all accounts: a volume on the disk for each checkpoint, and one in memory for each block
  * since. The ledger's writer only hands blocks over; they are merged and saved on the disk's thread. Any thread may read.
  *
- * <p>A snapshot leaves a gap, which is not filled: the archives and the other nodes have those lines.
+ * <p>A snapshot leaves a gap, which {@link SkippedLines} fills if it can.
  */
 public final class RecentLines implements LineSource {
     /** A volume's directory has the first of these keys, and its sheets the others. */
@@ -45,8 +45,7 @@ public final class RecentLines implements LineSource {
     private final NavigableMap<Long, Saved> saved = new ConcurrentSkipListMap<>();
 
     private final NavigableMap<Long, Unsaved> unsaved = new ConcurrentSkipListMap<>();
-    /** The writer's: the blocks of the next volume. */
-    private List<Unsaved> open = new ArrayList<>();
+    private final OpenVolume newest = new OpenVolume();
     /** The disk thread's. */
     private long savedBytes;
 
@@ -63,22 +62,35 @@ public final class RecentLines implements LineSource {
 
     /** To be called before readers see the block. */
     public void add(BlockHeader block, SortedGroups lines) {
-        if (block.actionCount() == 0) {
-            return;
-        }
-        if (!open.isEmpty() && open.getLast().block.position() + 1 != block.firstPosition()) {
-            closeVolume();
-        }
-        open.add(new Unsaved(block, lines));
-        unsaved.put(block.position(), open.getLast());
+        newest.add(block, lines);
     }
 
     /** To be called before a checkpoint is submitted, since a start makes again only the lines after the last. */
     public void closeVolume() {
-        List<Unsaved> blocks = open;
-        if (!blocks.isEmpty()) {
-            open = new ArrayList<>();
-            disk.then(_ -> save(blocks));
+        newest.close();
+    }
+
+    /** The writer's: consecutive blocks that are to be saved as one volume. Their lines can be read meanwhile. */
+    final class OpenVolume {
+        private List<Unsaved> open = new ArrayList<>();
+
+        void add(BlockHeader block, SortedGroups lines) {
+            if (block.actionCount() == 0) {
+                return;
+            }
+            if (!open.isEmpty() && open.getLast().block.position() + 1 != block.firstPosition()) {
+                close();
+            }
+            open.add(new Unsaved(block, lines));
+            unsaved.put(block.position(), open.getLast());
+        }
+
+        void close() {
+            List<Unsaved> blocks = open;
+            if (!blocks.isEmpty()) {
+                open = new ArrayList<>();
+                disk.then(_ -> save(blocks));
+            }
         }
     }
 
