@@ -11,7 +11,7 @@ Found by a tester. Its root is history-1, as is archive-1's.
 **Test.** `ReleaseVoteTest.anArchiveWithAGapGoesOnAfterNewDisksThoughAccountsHaveBeenOpened`, which was seen to fail before.
 
 **Rerun.** In the tester's trial (seed 18057, four real nodes) the archive now goes on after the new disks. The run still exits with 1, since the standard check asks for history that the trial's own votes gave up: 33 questions.
-The 13 that name a position are at or below the second vote's. The other 20 are by number, and the record does not give their positions exactly.
+The 13 that name a position are at or below the second vote's. So are the 20 by number, going by the order of each account's receipts.
 
 **Cost.** One more number for each gap in the catalogue of lines.
 
