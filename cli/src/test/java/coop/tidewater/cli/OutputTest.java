@@ -2,7 +2,11 @@ package coop.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.cli.demo.NodeProcesses;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.protocol.crypto.Hash;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,5 +109,13 @@ class OutputTest {
                 .start();
         assertThat(command.waitFor()).isEqualTo(1);
         assertThat(year).hasContent("earlier lines");
+    }
+
+    @Test
+    void upTakesNoOtherNetworksNodesForItsOwn() throws IOException {
+        var own = new Wallet.Network(Hash.ZERO, network.wallet().network().nodes());
+        try (var processes = new NodeProcesses(List.of())) {
+            assertThatThrownBy(() -> processes.awaitServing(own)).hasMessageContaining("another network");
+        }
     }
 }

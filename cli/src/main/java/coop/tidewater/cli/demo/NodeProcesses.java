@@ -7,11 +7,13 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.api.Response;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +54,10 @@ public final class NodeProcesses implements AutoCloseable {
             for (Endpoint endpoint : network.nodes()) {
                 nodes.add(transport.connect(endpoint, new Verifier(network.id())));
             }
-            if (!await(START_TIMEOUT, () -> nodes.stream().anyMatch(NodeProcesses::isServing))) {
+            if (!await(START_TIMEOUT, () -> nodes.stream().anyMatch(node -> isServing(node, network)))) {
                 throw failure(0, "is still not serving");
             }
-            await(STRAGGLER_TIMEOUT, () -> nodes.stream().allMatch(NodeProcesses::isServing));
+            await(STRAGGLER_TIMEOUT, () -> nodes.stream().allMatch(node -> isServing(node, network)));
         }
     }
 
@@ -71,12 +73,19 @@ public final class NodeProcesses implements AutoCloseable {
         return false;
     }
 
-    private static boolean isServing(NodeClient node) {
-        return node.status()
-                .thenApply(status ->
-                        status.node().isServing() && status.node().reason().isEmpty())
-                .exceptionally(_ -> false)
+    /** Another network may have taken a port since it was seen to be free. */
+    private static boolean isServing(NodeClient node, Wallet.Network network) {
+        Optional<Response.Status> answer = node.status()
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
                 .join();
+        if (answer.filter(status -> !status.network().equals(network.id())).isPresent()) {
+            throw new CommandException(
+                    "another network answers at one of this one's ports; stop it, or choose another --port");
+        }
+        return answer.filter(status ->
+                        status.node().isServing() && status.node().reason().isEmpty())
+                .isPresent();
     }
 
     private void requireAllAlive() throws IOException {
