@@ -171,4 +171,18 @@ class RunsTest {
         assertThat(network.fails("enrol @new.csv --as steward")).contains("nothing new was done");
         assertThat(folder.resultsFile()).hasContent(results);
     }
+
+    @Test
+    void aRunThatWasFinishedLongAgoDoesNotPassForANewOneAfterAKill() throws IOException {
+        write("wages.csv", "account,credits\n1-95,10");
+        network.succeeds("pay @wages.csv --as alice");
+        RunFolder folder = RunFolder.of(network.wallet(), "wages.csv");
+        // As if another machine had paid it.
+        Files.delete(folder.path().resolve("plan"));
+        for (int retry = 0; retry < 3; retry++) {
+            // As if the command before had been killed just before its end.
+            Files.delete(folder.resultsFile());
+            assertThat(network.fails("pay @wages.csv --as alice")).contains("nothing new was done");
+        }
+    }
 }
