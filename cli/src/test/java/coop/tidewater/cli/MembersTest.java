@@ -3,6 +3,8 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -59,7 +61,7 @@ class MembersTest {
                 .doesNotContain("post 1");
     }
 
-    private static void recovers(SmallNetwork network) {
+    private static void recovers(SmallNetwork network) throws IOException {
         network.succeeds("access guardians bob carol --delay 1 --as alice");
         network.succeeds("key new tablet");
         network.succeeds("key add tablet --as alice");
@@ -70,6 +72,13 @@ class MembersTest {
         network.succeeds("access recover phone --for alice --as carol");
         while (network.succeeds("account alice").contains("locked")) {
             network.succeeds("pay carol 1 --as bob");
+        }
+        network.succeeds("pay carol 1 --as bob --node " + network.config().api());
+        try (var json = URI.create("http://" + network.config().api() + "/v1/accounts/0")
+                .toURL()
+                .openStream()) {
+            assertThat(new String(json.readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("\"" + network.wallet().key("phone").secret().publicKey() + "\"");
         }
         network.succeeds("key link phone alice");
         network.succeeds("pay bob 1 --as phone");

@@ -129,7 +129,12 @@ final class Json {
     }
 
     private static ObjectNode of(Query<?> query, Answer answer) {
-        return object().set("value", answer.open(query).map(JsonRecords::of).orElse(null))
+        return object().set(
+                        "value",
+                        answer.open(query)
+                                .map(value -> JsonRecords.asOf(
+                                        value, answer.anchor().header().timeMillis()))
+                                .orElse(null))
                 .put("position", answer.position())
                 .set("block", of(answer.anchor().header()))
                 .put("proof", hex(answer::encode));

@@ -32,6 +32,11 @@ import tools.jackson.databind.node.ObjectNode;
 final class JsonRecords {
     private JsonRecords() {}
 
+    /** An account's record is not written anew when a recovery's delay passes. */
+    static ObjectNode asOf(Object value, long timeMillis) {
+        return of(value instanceof Account account ? account.withAccess(account.accessAt(timeMillis)) : value);
+    }
+
     /** Of anything that a {@link Query} can yield. */
     static ObjectNode of(Object value) {
         return switch (value) {

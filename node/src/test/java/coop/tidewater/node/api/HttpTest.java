@@ -159,6 +159,7 @@ class HttpTest extends OverHttp {
                 "epochs?from=x",
                 "accounts/1-00/statement",
                 "accounts/1/statement?chain=x",
+                "accounts/1/statement?min_position=1",
                 "feed?after=-1",
                 "graph?first_seat=x",
                 "spaces/0?min_position=",
