@@ -47,6 +47,11 @@ export class Passbook {
     return (this.rows.value.at(-1)?.before.position ?? 0n) > 0n;
   }
 
+  /** Whether the lines reach as far as the balance. */
+  get isCaughtUp(): boolean {
+    return this.reading.value?.value !== undefined && !this.#ahead();
+  }
+
   async refresh(): Promise<void> {
     const now = await this.connection.read(queries.account(this.account));
     const before = this.reading.value;

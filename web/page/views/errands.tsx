@@ -26,7 +26,7 @@ function report({ action, fate }: Errand): Report {
         ? {
             tone: "good",
             headline: "Saved",
-            detail: `${creation(fate.entry)}Its receipt, for position ${figure(position)}, has been checked.`,
+            detail: `${creation(fate.entry)}It was done at ${when(fate.entry.receipt.block.header.time)}. Its receipt, for position ${figure(position)}, has been checked.`,
           }
         : { tone: "bad", headline: "Refused", detail: `${refusal(outcome.verdict)} Nothing was changed.` };
     }

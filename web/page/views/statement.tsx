@@ -47,7 +47,9 @@ export function Statement({ session }: { session: Session }) {
           </details>
         </>
       )}
-      <small>It has been checked that these are all the payments: no node can leave one out, or change one.</small>
+      {(chosen.value || session.passbook.isCaughtUp) && (
+        <small>It has been checked that these are all the payments: no node can leave one out, or change one.</small>
+      )}
     </Card>
   );
 }
@@ -66,7 +68,7 @@ function Newest({ session }: { session: Session }) {
   const { passbook } = session;
   const payments = paymentsIn(passbook.rows.value);
   const trouble = passbook.trouble.value;
-  const isEmpty = payments.length === 0 && !passbook.hasEarlier && !trouble;
+  const isEmpty = payments.length === 0 && !passbook.hasEarlier && passbook.isCaughtUp;
   return (
     <>
       {trouble !== undefined && <p class="bad">The newest lines are missing. {complaint(trouble)}</p>}

@@ -1,0 +1,35 @@
+/** What the page says of payments rests on their lines. */
+import { expect } from "@playwright/test";
+import { test } from "./network.ts";
+import { Person } from "./person.ts";
+
+test("the page tells of payments only what their lines show", async ({ browser, network }) => {
+  await network.commons("pay", "alice", "7", "--as", "carol");
+  const alice = await Person.arrive(browser, network);
+  const { page } = alice;
+  await page.evaluate(`
+    window.untruths = new Set();
+    new MutationObserver(() => {
+      const text = document.querySelector("main")?.textContent ?? "";
+      if (text.includes("From 2-92")) return;
+      for (const claim of ["No payments yet", "these are all the payments"]) {
+        if (text.includes(claim)) untruths.add(claim);
+      }
+    }).observe(document.body, { subtree: true, childList: true, characterData: true })`);
+  await page.getByLabel("Choose your key file").setInputFiles(network.keyFile("alice"));
+  await expect(alice.statement).toHaveText([/From 2-92.*\+7/]);
+  expect.soft(await page.evaluate("[...untruths]")).toEqual([]);
+
+  // The page sees these two together.
+  await page.context().setOffline(true);
+  await network.commons("pay", "alice", "100", "--as", "carol");
+  await network.commons("pay", "bob", "40", "--as", "alice");
+  await page.context().setOffline(false);
+  await expect(alice.statement).toHaveCount(3);
+  await expect.soft(page.getByText("You have been paid")).toHaveText("You have been paid 100 credits.");
+
+  // One that waited may be found again a month later.
+  await alice.pay("1-95", 1);
+  await expect(alice.log).toContainText("Saved");
+  await expect(alice.log).toContainText(/It was done at .*\d{4}/);
+});
