@@ -1,15 +1,19 @@
 package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Optional;
@@ -64,11 +68,24 @@ class WalletTest {
                 return null;
             });
             while (!paying.isDone()) {
-                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment))
-                        .isEmpty();
+                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment)).isEmpty();
                 LockSupport.parkNanos(20_000);
             }
             paying.get();
         }
+    }
+
+    @Test
+    void aFileBehindALinkThatLeadsNowhereYetIsWrittenWholeOrNotAtAll(@TempDir Path books) throws IOException {
+        Path link = Files.createSymbolicLink(books.resolve("link.csv"), Path.of("may.csv"));
+        assertThatThrownBy(() -> WholeFile.write(link, draft -> {
+                    Files.writeString(draft, "half");
+                    throw new IOException("no node has the rest");
+                }))
+                .hasMessageContaining("the rest");
+        assertThat(books.resolve("may.csv")).doesNotExist();
+
+        WholeFile.write(link, "whole");
+        assertThat(link).isSymbolicLink().hasContent("whole");
     }
 }

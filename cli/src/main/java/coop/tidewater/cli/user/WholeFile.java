@@ -36,6 +36,8 @@ public final class WholeFile {
                         file + " stands for a file that is open, which would be replaced; name a file");
             }
             replace(file.toRealPath(), contents);
+        } else if (Files.isSymbolicLink(file) && Files.notExists(file)) {
+            write(file.resolveSibling(Files.readSymbolicLink(file)), contents);
         } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
                 && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             contents.writeTo(file);
