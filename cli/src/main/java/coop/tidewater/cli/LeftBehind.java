@@ -4,6 +4,7 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.Reading;
@@ -68,18 +69,30 @@ final class LeftBehind {
         };
     }
 
+    /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
+    private static boolean isTheSameByAnyKey(Operation operation) {
+        return effectOf(operation) == Effect.ADDS || operation instanceof Operation.Enrol;
+    }
+
     /**
      * @param after the position of an action that the member knows of, and wants done once more. It names that one alone, so the
      *     command is as safe to repeat with it as without
      */
-    Optional<Action> standIn(PublicKey key, Operation wanted, @Nullable Long after) throws IOException {
-        for (Action earlier : PendingFile.leftBehind(home.wallet(), key, wanted)) {
+    Optional<Action> standIn(Wallet.Key key, Operation wanted, @Nullable Long after) throws IOException {
+        long account = session.accountOf(key);
+        PublicKey own = key.secret().publicKey();
+        for (Action earlier : PendingFile.leftBehind(
+                home.wallet(),
+                action -> PendingFile.asksFor(action, wanted)
+                        && (action.key().equals(own) || (action.signer() == account && isTheSameByAnyKey(wanted))))) {
             if (after != null
                     && Fate.of(session.client(), earlier) instanceof Fate.Applied(Receipt receipt)
                     && receipt.position() == after) {
                 PendingFile.settle(home.wallet(), earlier);
             } else if (effectOf(wanted) == Effect.SETS && isClosed(earlier)) {
                 superseded = earlier;
+                PendingFile.settle(home.wallet(), earlier);
+            } else if (!earlier.key().equals(own) && isNeverApplied(earlier)) {
                 PendingFile.settle(home.wallet(), earlier);
             } else {
                 home.warn("An earlier command signed the same, and never learnt what became of it."
@@ -106,6 +119,12 @@ final class LeftBehind {
             return Optional.of(receipt.outcome());
         }
         return Optional.empty();
+    }
+
+    /** A node only refuses an action whose key is gone, which proves nothing. */
+    private boolean isNeverApplied(Action action) {
+        Fate fate = Fate.of(session.client(), action);
+        return fate instanceof Fate.Lapsed || fate instanceof Fate.Displaced;
     }
 
     private boolean isClosed(Action action) {

@@ -5,6 +5,7 @@ import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -16,6 +17,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -153,7 +155,12 @@ final class MemberCommands {
                 throw new CommandException("the action in " + file + " is not signed for this network");
             }
             try (Session session = sending.online().open()) {
-                sending.send(session, action);
+                Path pending = PendingFile.pathOf(sending.online().home().wallet(), action);
+                if (Files.exists(pending) && Files.isSameFile(pending, file)) {
+                    sending.sendLeftBehind(session, action);
+                } else {
+                    sending.send(session, action);
+                }
             }
         }
     }

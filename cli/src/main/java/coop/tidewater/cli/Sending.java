@@ -76,6 +76,21 @@ final class Sending {
         }
     }
 
+    /** For another command's action. One that is done stays on disk: that command may still be repeated, and must not pay again. */
+    void sendLeftBehind(Session session, Action action) throws IOException {
+        try (var pending = PendingFile.keep(online.home().wallet(), action)) {
+            Receipt receipt = await(session, action, pending);
+            keep(session, action, receipt);
+            if (!receipt.outcome().succeeded()) {
+                pending.settle();
+                throw new CommandException(receipt.outcome().verdict().reason());
+            }
+            online.home()
+                    .warn("The command that signed it still takes it up when it is repeated."
+                            + " If you mean to do the same once more, add --again " + receipt.position());
+        }
+    }
+
     void keep(Session session, Transaction transaction, Receipt receipt) throws IOException {
         keep(session, transaction, receipt, receiptFile);
     }
@@ -91,7 +106,7 @@ final class Sending {
         home.say("The receipt is verified, and saved in " + file);
     }
 
-    private static Receipt await(Session session, Action action, PendingFile pending) throws IOException {
+    static Receipt await(Session session, Action action, PendingFile pending) throws IOException {
         try {
             return session.client().submit(action).join();
         } catch (CompletionException e) {

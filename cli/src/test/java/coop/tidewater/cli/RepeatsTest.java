@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
@@ -145,5 +146,68 @@ class RepeatsTest {
         assertThat(network.fails("mandate monthly Rent bob 300 --as phone")).contains("already", "--from");
         network.succeeds("mandate collect alice --as bob");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
+    }
+
+    @Test
+    void aPaymentIsMadeOnceThoughAnotherOfTheAccountsKeysRepeatsIt() throws IOException {
+        network.succeeds("key new laptop");
+        network.succeeds("key add laptop --as alice");
+        losingItsAnswer("pay bob 100 --as alice");
+        network.succeeds("pay bob 100 --as laptop");
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+
+        losingItsAnswer("pay bob 10 --as alice");
+        losingItsAnswer("pay bob 1 --as alice");
+        Files.writeString(network.folder.resolve("unsent"), network.succeeds("pay bob 200 --as alice --sign-only"));
+        network.succeeds("key new phone");
+        network.succeeds("key rotate phone --as alice");
+        network.succeeds("pay bob 10 --as phone");
+        assertThat(network.succeeds("balance alice")).contains("has 889 credits");
+        // The key is gone, so this one stays behind, and is never applied.
+        network.fails("send @unsent --timeout 2");
+
+        network.skipToNextMonth();
+        assertThat(network.fails("pay bob 1 --as phone")).contains("nothing new was done");
+        network.succeeds("pay bob 200 --as phone");
+        assertThat(network.succeeds("balance alice")).contains("has 689 credits");
+    }
+
+    @Test
+    void aJobThatRetriesPaysOnceThoughItsActionWasSentByHand() throws IOException {
+        losingItsAnswer("pay bob 100 --as alice");
+        try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
+            network.succeeds("send " + pending.findFirst().orElseThrow());
+        }
+        network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+    }
+
+    @Test
+    void anInvitationWhoseAnswerWasLostIsNotLost() {
+        assertThat(withoutItsReceipt("link invite Dana --as steward").exitCode())
+                .isEqualTo(1);
+        String opened = "gets account " + AccountName.of(newestAccount());
+
+        assertThat(network.succeeds("link invite Emil --as steward")).doesNotContain(opened);
+        String said = network.succeeds("link invite Dana --as steward");
+        assertThat(said).contains(opened);
+        new Terminal(network.folder)
+                .succeeds("dana", "link join " + said.lines().toList().getLast() + " dana");
+        assertThat(network.succeeds("link invite Dana --as steward")).doesNotContain(opened);
+        assertThat(network.wallet().path().resolve("invitations")).isEmptyDirectory();
+    }
+
+    private long newestAccount() {
+        long account = 0;
+        while (new Terminal(network.folder)
+                        .run(
+                                "net",
+                                "account " + AccountName.of(account + 1) + " --node "
+                                        + network.config().api())
+                        .exitCode()
+                == 0) {
+            account++;
+        }
+        return account;
     }
 }

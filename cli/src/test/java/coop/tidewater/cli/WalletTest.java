@@ -68,7 +68,7 @@ class WalletTest {
                 return null;
             });
             while (!paying.isDone()) {
-                assertThat(PendingFile.leftBehind(wallet, key.publicKey(), payment)).isEmpty();
+                assertThat(PendingFile.leftBehind(wallet, _ -> true)).isEmpty();
                 LockSupport.parkNanos(20_000);
             }
             paying.get();

@@ -67,12 +67,12 @@ public sealed interface SharedLink {
             long account = outcome.created()
                     .orElseThrow(
                             () -> new IllegalStateException(outcome.verdict().reason()));
-            return new Invitation(
-                    client.verifier().network(),
-                    nodes.stream().limit(MAX_NODES).toList(),
-                    account,
-                    ticket,
-                    steward.attest(account, name));
+            return of(client.verifier().network(), nodes, account, ticket, steward.attest(account, name));
+        }
+
+        /** For an account that has been opened for that key. */
+        public static Invitation of(Hash network, List<String> nodes, long account, SigningKey ticket, NameCard card) {
+            return new Invitation(network, nodes.stream().limit(MAX_NODES).toList(), account, ticket, card);
         }
 
         /**

@@ -1,0 +1,61 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.client.NameCard;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An invitation's key is on disk from before its account is opened until its link is shown, so a repeat shows that link. */
+record Inviting(Home home, Session session, Wallet.Key steward, String name) {
+    void perform(List<String> nodes, Consumer<SharedLink.Invitation> show) throws IOException {
+        NameCard.requireName(name);
+        long signer = session.accountOf(steward);
+        List<Action> earlier = PendingFile.leftBehind(
+                home.wallet(),
+                action -> action.key().equals(steward.secret().publicKey()) && Files.exists(ticketFile(action)));
+        Action action = earlier.isEmpty() ? signForNewTicket() : earlier.getFirst();
+        var ticket = SigningKey.fromSeed(Files.readAllBytes(ticketFile(action)));
+        Hash network = session.client().verifier().network();
+        try (var pending = PendingFile.keep(home.wallet(), action)) {
+            Outcome outcome = Sending.await(session, action, pending).outcome();
+            outcome.created().ifPresent(account -> {
+                NameCard card = NameCard.attest(network, signer, steward.secret(), account, name);
+                show.accept(SharedLink.Invitation.of(network, nodes, account, ticket, card));
+            });
+            Files.deleteIfExists(ticketFile(action));
+            pending.settle();
+            if (!outcome.succeeded()) {
+                throw new CommandException(outcome.verdict().reason());
+            }
+        }
+    }
+
+    private Action signForNewTicket() throws IOException {
+        var ticket = SigningKey.generate();
+        Action action = session.sign(steward, new Operation.Enrol(NewKey.forEnrolment(ticket)));
+        WholeFile.write(ticketFile(action), ticket.seed());
+        return action;
+    }
+
+    /** Each action has its own, so no key ever opens two accounts. */
+    private Path ticketFile(Action action) {
+        Hash both = Hash.of((action.id() + name).getBytes(StandardCharsets.UTF_8));
+        return home.wallet().path().resolve("invitations").resolve(both + ".ticket");
+    }
+}
