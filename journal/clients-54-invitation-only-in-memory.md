@@ -10,4 +10,4 @@ Found by a tester, by reading.
 
 **Test.** `RepeatsTest.anInvitationWhoseAnswerWasLostIsNotLost`. It failed before the fix, and is the first case.
 
-**Cost.** Two more synced files for each invitation. The libraries' `Invitation.issue` and `inviteMember`, which the page uses, have no disk and are as they were: there a lost answer can still leave an empty account whose link nobody has seen.
+**Cost.** Two more synced files for each invitation. The libraries' `Invitation.issue` and `inviteMember`, which the page uses, have no disk and are as they were: there a lost answer can still leave an empty account whose link nobody has seen (clients-60).

@@ -1,0 +1,24 @@
+import { expect } from "@playwright/test";
+import { accountName, Client, queries } from "../src/index.ts";
+import { test } from "./network.ts";
+import { Person } from "./person.ts";
+import { Relay } from "./relay.ts";
+
+test("an invitation whose answer was lost is shown when it is made again", async ({ browser, network }) => {
+  const client = new Client({ network: network.id, nodes: network.urls.slice(0, 1) });
+  const accountCount = async () => (await client.read(queries.account(0n))).accountCount;
+  const opened = await accountCount();
+  const relay = await Relay.before(network.urls[0]);
+  const steward = await Person.arrive(browser, network, { key: "steward", nodes: [relay.url] });
+  relay.conduct = { onAction: () => false };
+  await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  await expect.poll(accountCount).toBe(opened + 1n);
+
+  await steward.page.reload();
+  relay.conduct = {};
+  await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  const advice = await steward.page.getByText("Whoever opens this link first").innerText();
+
+  test.fail(true, "clients-60: the page keeps an invitation's key only in memory");
+  expect(advice).toContain(`account ${accountName(opened)}.`);
+});
