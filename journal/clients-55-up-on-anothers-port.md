@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** The wait compares the network in each answer, and fails at once if it is another.
 
-**Test.** `OutputTest.upTakesNoOtherNetworksNodesForItsOwn`, which failed before the fix.
+**Test.** `OutputTest.upTakesNoOtherNetworksNodesForItsOwn`, which failed before the fix. Of two `up` started at once on the same ports, one now ends with that error.
 
 **Cost.** None.
