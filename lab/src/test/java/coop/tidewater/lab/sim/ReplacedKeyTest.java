@@ -2,8 +2,10 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.Tricks;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,23 @@ class ReplacedKeyTest {
         assertThat(result.violations()).isEmpty();
     }
 
+    /** An honest node under such a key says that it is no witness. Whoever has stolen the key need not. */
+    @Test
+    void norIfItClaimsToBeAWitness() {
+        var stillShut =
+                new Look(machine -> assertThat(machine.progress().orElseThrow().waitingFor())
+                        .contains("1 more peers to say where they stand"));
+        Result result = new Script(4)
+                .during(4, 12, new OtherKey())
+                .during(4.1, 11.9, new SimFault.Lie(REPLACED, "claims to be a witness", _ -> new FalseWitness()))
+                .during(4, 12, new SimFault.Crash(List.of(2), false))
+                .during(4, 5, new SimFault.Crash(List.of(0), false))
+                .during(11, 11.5, stillShut)
+                .run(12);
+
+        assertThat(result.violations()).isEmpty();
+    }
+
     /** With the forger's own signature, one more vouch would be enough. */
     @Test
     void itsVouchGetsNoForgeryTrusted() {
@@ -39,6 +58,25 @@ class ReplacedKeyTest {
                 .run(8);
 
         assertThat(result.violations()).isEmpty();
+    }
+
+    private static final class FalseWitness implements Middleman {
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {
+            links.pass(
+                    peer,
+                    message instanceof Message.Status told
+                            ? new Message.Status(
+                                    told.epoch(),
+                                    told.certifiedHeight(),
+                                    told.round(),
+                                    told.tips(),
+                                    told.yourNewest(),
+                                    told.votesFirst(),
+                                    true,
+                                    told.token())
+                            : message);
+        }
     }
 
     private record OtherKey() implements SimFault {
