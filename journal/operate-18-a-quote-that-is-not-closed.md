@@ -10,6 +10,8 @@ Found by a tester. It is a twin of [operate-8](operate-8-garbled-imports.md).
 
 **The test.** `FoundingTest.aQuoteThatIsNotClosedIsRefused`. It was not run without the fix.
 
+A tester then found that a last cell `""` passed for the closing quote. Now the quotes at the end must be odd in number: `FoundingTest.anEmptyLastCellClosesNoQuote`, which fails without that.
+
 **The first case again.** `coop found` refuses the file, and names the line.
 
 **The cost.** None.

@@ -217,6 +217,16 @@ class FoundingTest {
                 .contains("roles.csv", "line 2: spaces.csv makes that member the admin");
     }
 
+    @Test
+    void anEmptyLastCellClosesNoQuote() throws IOException {
+        shareAdasSpace();
+        share("posts.csv", "space,member,text\nBoard,Ada,\"One\nBoard,Ada,\"\"\n");
+        assertThat(terminal.fails("coop0", found(0))).contains("line 2: a quoted cell never ends");
+
+        share("posts.csv", "space,member,text\nBoard,Ada,\"One,\nand \"\"two\"\"\"\n");
+        assertThat(terminal.succeeds("coop0", found(0))).contains("1 posts");
+    }
+
     /** It would make the later rows, with their members' names, part of one post. */
     @Test
     void aQuoteThatIsNotClosedIsRefused() throws IOException {
