@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -55,6 +56,7 @@ class RescuePlansTest {
     private final Terminal terminal;
     private String plan = "";
     private String without = "";
+    private String epoch = "0";
 
     RescuePlansTest(@TempDir Path folder) {
         this.folder = folder;
@@ -158,6 +160,31 @@ class RescuePlansTest {
         }
     }
 
+    /** The others know nothing of epoch 1. The liar hides the best disk's offer, and plays that seat with its key of epoch 0. */
+    @Test
+    void norIfOnlyAnOperatorsWordTellsOfTheChange() throws IOException {
+        copy(folder.resolve("net"), folder.resolve("before"));
+        each("offer", ALL);
+        plan(BEST);
+        Stream.of("endorse", "sign", "finish").forEach(step -> each(step, ALL));
+        String told = lastWord(succeeds("offer", BEST));
+
+        Folders.delete(folder.resolve("rescue"));
+        Folders.delete(folder.resolve("net"));
+        Files.move(folder.resolve("before"), folder.resolve("net"));
+        Folders.delete(node(BEST).data());
+        lendLedger(node(STALE).data(), BEST);
+        each("offer", ALL);
+        plan(LIAR);
+        each("endorse", BEST, LIAR);
+
+        epoch = told;
+        for (int id : List.of(STALE, EMPTIED)) {
+            assertThat(fails("endorse", id)).contains("but epoch 1 has begun");
+            assertThat(fails("sign", id)).contains("nothing was signed");
+        }
+    }
+
     @Test
     void anEarlierOfferDoesNotPassForANodesLastWord() throws IOException {
         each("offer", ALL);
@@ -235,6 +262,33 @@ class RescuePlansTest {
         each("sign", BUT_THE_BEST);
         each("finish", BUT_THE_BEST);
         assertThat(fails("finish", BEST)).contains("which the restart has lost");
+    }
+
+    /** The liar endorses both plans and signs neither, so it takes all three honest nodes to certify a restart. */
+    @Test
+    @ExpectedToFail(
+            value = "rescue-3: going without a node that has signed splits the signatures",
+            withExceptions = SplitSignatures.class)
+    void honestNodesSignOneRestartEvenIfTheFirstSignerIsLeftOut() throws IOException {
+        endorseAPlanWithoutTheBest();
+        each("sign", STALE);
+        Folders.delete(folder.resolve("rescue"));
+
+        each("offer", EMPTIED, BEST, LIAR);
+        without = "0";
+        assertThat(plan(BEST)).doesNotContain("the same one again");
+        List.of(EMPTIED, BEST, LIAR).forEach(id -> terminal.run("net", line("endorse", id)));
+        if (terminal.run("net", line("sign", BEST)).exitCode() == 0) {
+            each("offer", HONEST);
+            without = "3";
+            plan(BEST);
+            assertThat(fails("endorse", STALE)).contains("has signed another restart");
+            throw new SplitSignatures();
+        }
+    }
+
+    private static final class SplitSignatures extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @Test
@@ -343,8 +397,12 @@ class RescuePlansTest {
 
     private String plan(int id) {
         String said = succeeds("plan", id).strip();
-        plan = said.substring(said.lastIndexOf(' ') + 1);
+        plan = lastWord(said);
         return said;
+    }
+
+    private static String lastWord(String said) {
+        return said.substring(said.lastIndexOf(' ') + 1).strip();
     }
 
     private void each(String step, int... ids) {
@@ -362,6 +420,7 @@ class RescuePlansTest {
     private String line(String step, int id) {
         return "rescue " + step + " " + node(id).configFile() + " @rescue"
                 + (step.matches("endorse|sign|finish") ? " --plan " + plan : "")
+                + (step.equals("endorse") ? " --epoch " + epoch : "")
                 + (step.matches("plan|endorse") && !without.isEmpty() ? " --without " + without : "");
     }
 

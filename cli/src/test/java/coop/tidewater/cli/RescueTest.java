@@ -155,6 +155,7 @@ class RescueTest {
 
     private String step(String name, int id) {
         return "rescue " + name + " " + coops.node(id).configFile() + " @rescue"
-                + (List.of("offer", "plan").contains(name) ? "" : " --plan " + plan);
+                + (List.of("offer", "plan").contains(name) ? "" : " --plan " + plan)
+                + (name.equals("endorse") ? " --epoch 0" : "");
     }
 }
