@@ -1,10 +1,13 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
+
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Peer;
@@ -31,6 +34,8 @@ public final class ForwardedActions {
 
     /** By peer. Until then its batches are declined unseen, so that asking more often wins no more room. */
     private final Map<Integer, Long> declinedUntilMillis = new HashMap<>();
+
+    private final Map<Integer, TokenBucket> repeats = new HashMap<>();
 
     /** Of the items held, and of those whose signatures are being checked. */
     private long sizeBytes;
@@ -71,7 +76,8 @@ public final class ForwardedActions {
         if (isHeard
                 && isCreating
                 && sizeBytes < uplink.hospitableBytes()
-                && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES) {
+                && batch.sizeBytes() <= ForwardBatch.FULL_BYTES + 2L * Item.MAX_BYTES
+                && mayRepeat(peer, batch)) {
             sizeBytes += batch.sizeBytes();
             senders.put(batch, peers.get(peer));
             effects.screen(batch);
@@ -82,6 +88,18 @@ public final class ForwardedActions {
             counters.add(Mark.FORWARDS_DECLINED);
             peers.send(peer, new Message.Declined(batch.number()));
         }
+    }
+
+    /** What was in an event already needs carrying again only if that event was lost, so it gets only a small part of the link. */
+    private boolean mayRepeat(int peer, ForwardBatch batch) {
+        long bytes = batch.items().stream()
+                .filter(item -> !isNew(item))
+                .mapToLong(Item::encodedBytes)
+                .sum();
+        double perSecond = uplink.repeatBytesPerSecond();
+        return bytes == 0
+                || repeats.computeIfAbsent(peer, _ -> new TokenBucket())
+                        .take((double) bytes, clock.nowMillis(), perSecond, SAVED_SECONDS * perSecond);
     }
 
     public void screened(ForwardBatch batch, List<Item> wellSigned) {

@@ -82,6 +82,11 @@ public final class Uplink {
         return link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
     }
 
+    /** How much one peer may have carried a second time. */
+    double repeatBytesPerSecond() {
+        return perSecond(COMFORTABLE_SHARE) / listeners;
+    }
+
     long batchBytes() {
         return Math.clamp(perEvent(COMFORTABLE_SHARE) / 4, 1, ForwardBatch.FULL_BYTES);
     }
