@@ -124,7 +124,7 @@ final class Specimens {
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),
                         new Message.Inventory(0, Event.slotsOf(event.parents())),
                         new Message.AskAncestors(0, event.ref(), event.parents()),
-                        new Message.Ancestors(0, event.parents(), List.of(event.ref())),
+                        new Message.Ancestors(0, event.parents(), List.of(event.ref()), List.of()),
                         new Message.AskHeld(0, event.parents(), true),
                         new Message.Held(0, event.parents(), List.of(event.ref())),
                         new Message.Echo(1),

@@ -69,7 +69,8 @@ final class MessageCodec {
                 out.octet(ANCESTORS)
                         .varint(page.epoch())
                         .list(page.events(), EventRef::encode)
-                        .list(page.pledged(), EventRef::encode);
+                        .list(page.pledged(), EventRef::encode)
+                        .list(page.doubted(), EventRef::encode);
             case Message.AskHeld ask ->
                 out.octet(ASK_HELD)
                         .varint(ask.epoch())
@@ -123,7 +124,7 @@ final class MessageCodec {
             case PARENTS -> new Message.Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
             case INVENTORY -> new Message.Inventory(in.varint(), decodeTips(in));
             case ASK_ANCESTORS -> new Message.AskAncestors(in.varint(), EventRef.decode(in), decodePage(in));
-            case ANCESTORS -> new Message.Ancestors(in.varint(), decodePage(in), decodePage(in));
+            case ANCESTORS -> new Message.Ancestors(in.varint(), decodePage(in), decodePage(in), decodePage(in));
             case ASK_HELD -> new Message.AskHeld(in.varint(), decodeNames(in), in.flag());
             case HELD -> new Message.Held(in.varint(), decodeNames(in), decodeNames(in));
             case STATUS ->

@@ -22,7 +22,9 @@ import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -118,6 +120,27 @@ class AvailabilityTest {
         assertThat(node.graph.size()).isEqualTo(hoard.size());
     }
 
+    /** One branch was confirmed before the start, and the other is on no other node. The log does not tell which. */
+    @Test
+    void whatARestartedNodeCannotPledgeIsTakenAllTheSame() {
+        List<Event> unconfirmed = chain(LIAR, FITTING);
+        List<Event> confirmed = chain(LIAR, FITTING);
+        var log = new ArrayList<>(confirmed);
+        log.addAll(unconfirmed);
+        log.add(event(1, confirmed.getLast()));
+        log.add(event(0, log.getLast(), unconfirmed.getLast()));
+        log.forEach(node.buffer::recover);
+        node.availability.pledge();
+        var peer = new Node(7);
+        log.stream().map(Event::ref).filter(node.availability::isDoubted).forEach(peer.doubted::add);
+        unconfirmed.forEach(event -> peer.unbacked.add(event.ref()));
+
+        peer.isOffered(2, log, 2);
+
+        assertThat(peer.doubted).hasSize(2 * FITTING);
+        assertThat(peer.graph.size()).isEqualTo(log.size());
+    }
+
     @Test
     void amongThreeHundredPledgesDoNotFillTheHeap() {
         assertThat(afterAHundredPledges().heldBytes).isLessThan(Tuning.ANCESTOR_BYTES + Payload.MAX_BYTES);
@@ -190,6 +213,8 @@ class AvailabilityTest {
         final Availability availability;
         final EventBuffer buffer;
         final AncestorSync sync;
+        final Set<EventRef> doubted = new HashSet<>();
+        final Set<EventRef> unbacked = new HashSet<>();
         long heldBytes;
 
         Node(int seats) {
@@ -246,12 +271,27 @@ class AvailabilityTest {
                                 .skip(names.indexOf(ask.after()) + 1)
                                 .limit(Message.Ancestors.MAX_EVENTS)
                                 .toList();
-                        sync.receive(peer, new Message.Ancestors(0, page, page));
+                        sync.receive(
+                                peer,
+                                new Message.Ancestors(
+                                        0,
+                                        page,
+                                        page.stream()
+                                                .filter(event -> !doubted.contains(event))
+                                                .toList(),
+                                        page.stream().filter(doubted::contains).toList()));
                     }
                 }
                 host.sent.clear();
                 IntStream.rangeClosed(1, otherBackers)
-                        .forEach(other -> sync.receive(peer + other, new Message.Held(0, names, List.of())));
+                        .forEach(other -> sync.receive(
+                                peer + other,
+                                new Message.Held(
+                                        0,
+                                        names.stream()
+                                                .filter(event -> !unbacked.contains(event))
+                                                .toList(),
+                                        List.of())));
             }
             host.peers.disconnected(peer);
             sync.sweep(true);
