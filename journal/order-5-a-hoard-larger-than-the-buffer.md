@@ -8,4 +8,4 @@ Found by a review. A twin of [order-2](order-2-a-hoard-beyond-a-sponsors-means.m
 
 **The fix.** A node builds on no more than a pledge of each creator that others may lack, and a peer that is stuck gets that from the bottom up, so that nothing waits. Dropping awaited events from a full room would only have moved the limit.
 
-**Tests.** `HoardLargerThanTheBufferTest`, `OneLiarsHoardTest.andSoIsAHeavyOne`, and `FewLiarsManyHoardsTest`, which is kept out of CI and runs with `-DexcludedGroups=none -Dhoards=all`. They are the first cases.
+**Tests.** `HoardLargerThanTheBufferTest`, `OneLiarsHoardTest.andSoIsAHeavyOne`, and `FewLiarsManyHoardsTest`, which is kept out of CI and runs with `-DexcludedGroups=none -Dhoards=all`. They are the first cases, and all three pass.

@@ -20,4 +20,4 @@ Nobody has done it to a whole network: the liars must get their forks built on b
 - Leave the payloads of unconfirmed events in the log, and read them when they are ordered. An event then takes 3.4 KB at 300 seats whatever it carries, and the pledge for payload is a limit on the disk. With the first, that fits.
 - Once a creator is known to fork, build on no more of its events unless they are confirmed. That does not help the bound, but makes the attack a race.
 
-A second gap is that a node forgets its pledges when it stops ([SECURITY.md](../docs/SECURITY.md#hoards)). Logging them would close it.
+Besides, a node forgets its pledges and confirmations when it stops ([b-hoards-1](b-hoards-1-a-pledge-after-a-restart.md)). Logging them would close the two gaps that this leaves.
