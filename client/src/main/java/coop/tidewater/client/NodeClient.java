@@ -13,6 +13,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -111,6 +112,18 @@ public final class NodeClient implements AutoCloseable {
                 response -> Checks.blocks(height, verifier, response).stream()
                         .findFirst()
                         .orElseThrow(() -> new LedgerException(Code.NOT_FOUND, "it has no block " + height)));
+    }
+
+    /** The first from that height on that the node itself keeps. The block is proved, but not that it is the first. */
+    public CompletableFuture<Optional<Block>> firstKeptBlock(long fromHeight) {
+        return ask(new Request.FirstKeptBlock(fromHeight), response -> {
+            List<Block> offered = Checks.expect(Response.Blocks.class, response).blocks();
+            return offered.stream()
+                    .findFirst()
+                    .map(block -> Checks.blocks(
+                                    Math.max(fromHeight, block.header().height()), verifier, List.of(block))
+                            .getFirst());
+        });
     }
 
     /** Not proved: it is for comparing nodes with each other. */

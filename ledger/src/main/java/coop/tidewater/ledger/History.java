@@ -111,6 +111,20 @@ final class History {
         return blocks;
     }
 
+    /** Pruning and snapshots leave headers without bodies, and pruning also bodies without headers. */
+    Optional<Block> firstKeptFrom(long fromHeight, long newestHeight) {
+        for (long height = Math.max(1, fromHeight); height <= newestHeight; ) {
+            Optional<Block> block = block(height);
+            if (block.isPresent()) {
+                return block;
+            }
+            height = Math.max(
+                    disk.firstWrittenKeyFrom(Table.BLOCK_HEADERS, height + 1).orElse(Long.MAX_VALUE),
+                    disk.firstWrittenKeyFrom(Table.BLOCK_BODIES, height + 1).orElse(Long.MAX_VALUE));
+        }
+        return Optional.empty();
+    }
+
     private static int encodedBytes(Block block) {
         var head = new Encoder(512);
         block.certified().encode(head);

@@ -57,6 +57,19 @@ class ScanTest {
         }
     }
 
+    @Test
+    void theFirstKeyFromAnyOtherIsFoundAcrossGapsAndDeletedRecords() {
+        try (Store store = RocksStore.open(folder)) {
+            assertThat(store.firstKeyFrom(Table.ACCOUNTS, 0)).isEmpty();
+            store.write(List.of(records(new long[] {5, 300, 1L << 40}, 0)));
+            store.write(List.of(Run.of(Table.ACCOUNTS, 300, new byte[0])));
+
+            assertThat(store.firstKeyFrom(Table.ACCOUNTS, 5)).hasValue(5);
+            assertThat(store.firstKeyFrom(Table.ACCOUNTS, 6)).hasValue(1L << 40);
+            assertThat(store.firstKeyFrom(Table.ACCOUNTS, (1L << 40) + 1)).isEmpty();
+        }
+    }
+
     /** It must neither pass for a short table, nor for damage, for which a node would set its ledger aside. */
     @Test
     void closingTheStoreUnderItsReadersFailsTheScan() {

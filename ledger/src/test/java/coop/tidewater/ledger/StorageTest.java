@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -169,6 +170,11 @@ class StorageTest {
         @Override
         public Optional<byte[]> get(Table table, long key) {
             return store.get(table, key);
+        }
+
+        @Override
+        public OptionalLong firstKeyFrom(Table table, long key) {
+            return store.firstKeyFrom(table, key);
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,6 +46,12 @@ public final class MemoryStore implements Store {
     @Override
     public synchronized Optional<byte[]> get(Table table, long key) {
         return Optional.ofNullable(records(table).get(key));
+    }
+
+    @Override
+    public synchronized OptionalLong firstKeyFrom(Table table, long key) {
+        SortedMap<Long, byte[]> rest = records(table).tailMap(key);
+        return rest.isEmpty() ? OptionalLong.empty() : OptionalLong.of(rest.firstKey());
     }
 
     @Override

@@ -2,11 +2,15 @@ package coop.tidewater.ledger.store;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** The disk, as a ledger sees it. One thread writes; any may read. Failures are {@link StoreException}s. */
 public interface Store extends AutoCloseable {
     Optional<byte[]> get(Table table, long key);
+
+    /** The lowest key from that one on that has a record. */
+    OptionalLong firstKeyFrom(Table table, long key);
 
     /** Visits a whole table in order of key, a piece at a time. */
     void scan(Table table, Consumer<Run> visitor);

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.store;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
@@ -39,6 +40,11 @@ public final class WriteBehind {
             }
         }
         return store.get(table, key);
+    }
+
+    /** Any thread may call this. Unlike {@link #get}, it sees only what has reached the store. */
+    public OptionalLong firstWrittenKeyFrom(Table table, long key) {
+        return store.firstKeyFrom(table, key);
     }
 
     /** Never waits for the executor. The batch must not change from here on. */

@@ -127,6 +127,9 @@ final class Reads {
                                     + ", since a snapshot took it past; ask another"));
                 case Request.Blocks blocks ->
                     new Response.Blocks(ledger.blocks(blocks.fromHeight(), Limits.BLOCKS_ANSWER_BYTES, archives));
+                case Request.FirstKeptBlock first ->
+                    new Response.Blocks(
+                            ledger.firstKeptBlock(first.fromHeight()).stream().toList());
                 case Request.Lookup lookup -> new Lookups(ledger, archives).answer(lookup);
                 case Request.Status _ -> status();
                 case Request.Submit _ -> throw new IllegalArgumentException("an action is not a read");

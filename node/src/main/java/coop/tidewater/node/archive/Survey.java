@@ -81,9 +81,7 @@ final class Survey {
                 }
             }
         }
-        if (2 * doubts.size() > nodes.size()) {
-            throw doubts.getFirst();
-        }
+        requireFewDoubts(doubts, nodes.size());
         return Optional.empty();
     }
 
@@ -102,12 +100,12 @@ final class Survey {
     }
 
     /**
-     * The end of a stretch that is lost, and at most {@code end}. A year may be lost, so it looks in growing steps, and may pass over a little
-     * that is given.
+     * The end of a stretch of blocks that is lost, and at most {@code end}. The nodes say where their own blocks go on. A year may be lost,
+     * so what only other archives have is sought in growing steps, which may pass over a little. But archives drop nothing.
      */
-    static long firstGivenAfter(long lost, long end, LongPredicate isGiven) {
+    long firstGivenAfter(long lost, long end, LongPredicate isGiven) {
         long low = lost;
-        long high = end;
+        long high = lost + 1 < end ? Math.min(end, firstKeptFrom(lost + 1)) : end;
         for (long step = 1; high - low > 1; step = Math.min(2 * step, high - low)) {
             long probe = low + Math.min(step, (high - low) / 2);
             if (isGiven.test(probe)) {
@@ -117,5 +115,31 @@ final class Survey {
             }
         }
         return high;
+    }
+
+    private long firstKeptFrom(long height) {
+        var answers = client.nodes().stream()
+                .map(node -> node.firstKeptBlock(height)
+                        .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS))
+                .toList();
+        long first = Long.MAX_VALUE;
+        var doubts = new ArrayList<CompletionException>();
+        for (CompletableFuture<Optional<Block>> answer : answers) {
+            try {
+                first = Math.min(
+                        first,
+                        answer.join().map(block -> block.header().height()).orElse(first));
+            } catch (CompletionException e) {
+                doubts.add(e);
+            }
+        }
+        requireFewDoubts(doubts, answers.size());
+        return first;
+    }
+
+    private static void requireFewDoubts(List<CompletionException> doubts, int nodes) {
+        if (2 * doubts.size() > nodes) {
+            throw doubts.getFirst();
+        }
     }
 }

@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.Segment;
-import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
@@ -33,6 +38,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -58,6 +64,56 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThat(read(Post.PER_PAGE)).isEqualTo(textOf(Post.PER_PAGE));
         assertThat(read(40 * Post.PER_PAGE - 1)).isEqualTo(textOf(40 * Post.PER_PAGE - 1));
         assertThat(audit().leftOut().pages()).hasToString("0");
+    }
+
+    /** As on a node that took a snapshot, applied a few blocks, and took another. */
+    @Test
+    void aFewBlocksInTheMiddleOfAGapAreTakenAtOnce() throws IOException {
+        var disk = new MemoryStore();
+        start(new ScriptedNode(
+                MEMBERS,
+                Optional.empty(),
+                ApiBudget.withAnyUplink(),
+                Cadence.STANDARD,
+                Ledger.KEEP_ALL_HISTORY,
+                disk,
+                Runnable::run));
+        passTo(99);
+        Receipt paid = pay();
+        passTo(6 * SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+        passTo(7 * SEGMENT);
+        Set<Long> kept = Set.of(100L, 101L, 110L, 300L);
+        LongStream.rangeClosed(1, 5 * SEGMENT)
+                .filter(height -> !kept.contains(height))
+                .forEach(height -> disk.write(List.of(
+                        // Pruning drops whole files, so either half of a block may outlive the other.
+                        Run.of(height % 2 == 0 ? Table.BLOCK_HEADERS : Table.BLOCK_BODIES, height, new byte[0]))));
+
+        caughtUp();
+
+        assertThat(new Segment(archive, 1).allBlocks())
+                .extracting(block -> block.header().height())
+                .containsExactly(paid.block().header().height(), 101L, 110L);
+        assertThat(audit().leftOut().blocks()).hasToString("1 to 99, 102 to 109, 111 to 299, 301 to 320");
+    }
+
+    @Test
+    void aPageInTheMiddleOfAGapIsTakenAtOnce() throws IOException {
+        start(new ScriptedNode());
+        node.order(LongStream.range(1, 24L * Post.PER_PAGE)
+                .mapToObj(post -> {
+                    Action whole = node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, textOf(post)));
+                    boolean isLost = post % Post.PER_PAGE == 7 && post / Post.PER_PAGE != 10;
+                    return isLost ? Action.of(whole.bareBytes()) : whole;
+                })
+                .toList());
+        passTo(SEGMENT - 1);
+        vote(new Change.ReleaseHistory());
+
+        caughtUp();
+
+        assertThat(audit().leftOut().pages()).hasToString("0 to 9, 11 to 23");
     }
 
     @Test

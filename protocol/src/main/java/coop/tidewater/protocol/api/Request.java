@@ -31,6 +31,7 @@ public sealed interface Request {
             case 4 -> new StateHashAt(in.varint());
             case 5 -> new Blocks(in.varint());
             case 6 -> new Status();
+            case 8 -> new FirstKeptBlock(in.varint());
             case 20 -> new Lines(in.varint(), LineChain.decode(in), in.varint(), in.varint());
             case 21 -> new AccountSince(in.varint(), in.varint());
             case 22 -> new EntryAt(in.varint());
@@ -110,6 +111,14 @@ public sealed interface Request {
         @Override
         public void encode(Encoder out) {
             out.octet(5).varint(fromHeight);
+        }
+    }
+
+    /** The first from that height on that the node itself keeps. It tells an archive where a gap ends. */
+    record FirstKeptBlock(long fromHeight) implements Request {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(8).varint(fromHeight);
         }
     }
 
