@@ -35,7 +35,7 @@ class HostileArchiveUseTest extends WithAnArchive {
     private static final long LIAR = ARCHIVIST + 1;
     private static final int QUESTIONS = 48;
 
-    private final AtomicLong liarsReads = new AtomicLong();
+    private final AtomicLong sheetsRead = new AtomicLong();
 
     /** Only the archive then holds the first block. */
     private Receipt archiveABlockOf(int actions, ApiBudget budget) throws IOException {
@@ -55,13 +55,15 @@ class HostileArchiveUseTest extends WithAnArchive {
     }
 
     @Test
-    void halfSentRequestsAndUnreadAnswersKeepNoMemberFromAnOldBlock() throws IOException {
+    void halfSentRequestsAndUnreadAnswersKeepNoMemberFromAnOldBlock() throws Exception {
         archiveABlockOf(1, ApiBudget.withAnyUplink());
         archive.put("long", new byte[32 << 20]);
         for (int connection = 0; connection < 64; connection++) {
             closedAfterwards(RawClient.from(0, 0, address.resolve()).send("G"));
             closedAfterwards(RawClient.from(1, 0, address.resolve()).get("/long"));
         }
+        // Or the node's connection, which is open already, would be read before the archive has accepted those.
+        Thread.sleep(500);
 
         assertThat(client.nodes().getFirst().blocks(1)).succeedsWithin(Duration.ofSeconds(8));
     }
@@ -108,8 +110,8 @@ class HostileArchiveUseTest extends WithAnArchive {
             }
         }
 
-        assertThat(liarsReads).hasPositiveValue();
         assertThat(client.entryAt(paid.position())).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(sheetsRead).hasPositiveValue();
     }
 
     /** A catalogue of one volume. Its index names many parts, and each part many sheets, all of which might have account 0's lines. */
@@ -128,7 +130,9 @@ class HostileArchiveUseTest extends WithAnArchive {
                 .varint(0)
                 .toBytes();
         private final byte[] directory = directoryOf(SHEETS, SHEET.length);
-        private final byte[] index = directoryOf(1 << 17, directory.length);
+        /** A longer one would be refused unread, and the liar passed over at once. */
+        private final byte[] index = directoryOf(1 << 15, directory.length);
+
         private final byte[] part = partOf(directory);
 
         private static byte[] directoryOf(int entries, int bytes) {
@@ -150,7 +154,9 @@ class HostileArchiveUseTest extends WithAnArchive {
 
         @Override
         public Optional<byte[]> range(String name, long offset, int length) {
-            liarsReads.incrementAndGet();
+            if (offset > 0) {
+                sheetsRead.incrementAndGet();
+            }
             return object(name)
                     .map(bytes ->
                             Arrays.copyOfRange(bytes, (int) offset, (int) Math.min(bytes.length, offset + length)));
