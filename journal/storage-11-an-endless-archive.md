@@ -9,6 +9,7 @@ Found by a review.
 **Fix.** `ListedArchives` begins no read more than 10 s into an answer. An archive whose reads took over 3 s for one answer is asked last for 30 s, whatever came of them, so stopping just short of the limit gains nothing.
 
 **Test.** `HostileArchiveUseTest.anArchiveWhoseIndexesNeverEndDoesNotKeepANodeFromTheHonestOne`.
+After promises-7 it passed without the deadlines too: reads had become shorter than the liar's index, which was refused at once. The index now has 32,768 parts, the test demands that sheets are read, and it fails without the deadlines.
 
 **Rerun.** The review's case was in-process, and failed on the old code. The test above is that case, and passes.
 
