@@ -23,7 +23,7 @@ The check from outside (`--seed 9089 --nodes 4 --rate 50 --trial texts-in-turn,r
 3. It kept those lines, but was too slow again, as all pages came from the one node that had them. Now each page begins at another node. 
 4. It went on in time, with the lines of all its blocks, and passed the audit. **But it had left out one segment that a node gave**, in the middle of the gap, where that node had taken two snapshots. The search in growing steps passed over such a stretch, and the fourth thread had not come to it a minute later. A stretch shorter than a segment it could miss for good, and pages were passed over too.
    Now each node is asked for the first block that it keeps after the lost one, and proves it; and pages are not searched but all asked for. `ReleaseVoteTest.aFewBlocksInTheMiddleOfAGap…` and `aPageInTheMiddleOfAGap…` failed before, and pass.
-   That run, which needs the fix of storage-1 undone, was not repeated; the review's script was, and exits with 0. What only a node has that is down or busy just then is still left to the fourth thread.
+   That run, which needs the fix of storage-1 undone, was not repeated; the review's script was, and exits with 0, but it now leaves no gap. What only a node has that is down or busy just then is still left to the fourth thread.
 
 With the fix of storage-1 that command leaves no gap, and kept those three promises. It broke `each node gives what the archive holds` seven times before the vote, with `overloaded` or silence on the thin links. The cause is in [thin-1](thin-1-a-long-page-holds-up-a-connection.md).
 
