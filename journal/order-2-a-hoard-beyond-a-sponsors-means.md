@@ -27,4 +27,4 @@ The mutants `hoards-built-on`, `pledges-without-a-limit` and `tips-never-confirm
 
 **Cost.** Four new messages between peers, which are sent only in an overdue round. A hoard still stops the rounds for some seconds, and for as long as it takes to move at a peer's share of the link.
 A creator can have at most a pledge of payload unordered, which is 3 s of the target link.
-Of the scenarios' figures, one moved by more than 12%: `fork-bomb` without suspension sends 41 Mbit/s for 36. Three planted bugs were no longer caught, since the way from the bottom up made up for them; they now take that away too.
+Of the scenarios' figures, one moved by more than 12%: `fork-bomb` without suspension sends 41 Mbit/s for 36. Three planted bugs were no longer caught, since the way from the bottom up made up for them; their tests now also demand that it was not needed.

@@ -16,5 +16,6 @@ and the graph stayed under 600 events.
 
 **What is left.** In those two, receipts stopped for 30 s or more at a time, and with bad signatures for as long as the liar went on and at least 40 s after. Its allowance of some 50 MB takes a minute of a core to check. Nodes should stop building on a
 forger once its forgery is ordered, and check a repeated item once. Neither was tried.
+`CostlyItemsDelayTest` shows it in the simulator, with a median wait of 9 s, and is expected to fail.
 
 **Cost.** A rule of validity between peers, which no honest event breaks. A node's own events carry no payload once 50 to 100 of them are uncertified. The scenarios keep their limits, the overloads among them.

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
@@ -39,6 +40,10 @@ class NonexistentParentTest {
                 .as("those that had to wait for the nonexistent parent")
                 .containsAll(TRAILERS);
         assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.EVENTS_TAKEN_ON_A_PLEDGE)
+                        + result.counts().of(Mark.EVENTS_TAKEN_AS_BACKED))
+                .as("events that had to come from the bottom up")
+                .isZero();
     }
 
     private final class Haunting implements SimFault {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
@@ -53,7 +54,12 @@ class PrivateWitnessTest {
         };
         Script script = new Script(4, seed).moving(2, Membership.Kind.NEW_KEYS, 1);
 
-        assertThat(script.during(1, SECONDS, secrecy).run(SECONDS).violations()).isEmpty();
+        Result result = script.during(1, SECONDS, secrecy).run(SECONDS);
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.EVENTS_TAKEN_ON_A_PLEDGE)
+                        + result.counts().of(Mark.EVENTS_TAKEN_AS_BACKED))
+                .as("events that had to come from the bottom up")
+                .isZero();
         assertThat(lastRound).isPositive();
     }
 
