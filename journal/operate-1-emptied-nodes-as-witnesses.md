@@ -15,3 +15,6 @@ Found by a review. Its twins are promises-5, operate-12 and operate-6; order-7 i
 **The cost.** Protocol: a flag in the peers' status. Availability: with a third of the disks lost, a node on an intact disk that starts answers no client until the rescue, since it cannot know that it is current. Within the bound nothing waits longer than for a status.
 
 The extra byte moved the trace of seed 11078872 into a stall that was there before: [rescue-1](rescue-1-a-hoarder-takes-a-sponsors-place.md).
+
+**A limit was raised.** The status is a byte longer, which changed the course of every simulation. `payroll`, which has no faults, went from 26.9 Mbit/s at its busiest node to 27.5, and its limit from 27 to 28.
+The byte itself is a ten-thousandth of that. Seeds 1 to 4 gave 26.9, 27.0, 27.5 and 29.0 before, and 27.5, 25.9, 27.9 and 30.2 after, so the old limit lay inside the scatter.
