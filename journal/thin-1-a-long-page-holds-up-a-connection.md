@@ -1,6 +1,6 @@
 # thin-1: on a thin uplink, a long page of posts holds up all other answers on its connection
 
-Found by the check from outside. **It is open, and has no expected failure.**
+Found by the check from outside. **It is open.** `ThinUplinkTest` is its expected failure.
 
 **How it showed.** `outside.js run --seed 9161 --nodes 4 --rate 50 --trial texts-in-turn,recall`, and seed 9089, broke `each node gives what the archive holds`: questions about the past met silence for 5 s, or `overloaded`. Nothing was lost or wrong.
 
