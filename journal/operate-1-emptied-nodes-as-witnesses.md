@@ -16,5 +16,6 @@ Found by a review. Its twins are promises-5, operate-12 and operate-6; order-7 i
 
 The extra byte moved the trace of seed 11078872 into a stall that was there before: [rescue-1](rescue-1-a-hoarder-takes-a-sponsors-place.md).
 
-**A limit was raised.** The status is a byte longer, which changed the course of every simulation. `payroll`, which has no faults, went from 26.9 Mbit/s at its busiest node to 27.5, and its limit from 27 to 28.
-The byte itself is a ten-thousandth of that. Seeds 1 to 4 gave 26.9, 27.0, 27.5 and 29.0 before, and 27.5, 25.9, 27.9 and 30.2 after, so the old limit lay inside the scatter.
+**A limit was loosened, though not for this fix's cost.** The status is a byte longer, which changed the course of every simulation. `payroll`, which has no faults, went from 26.9 Mbit/s at its busiest node to 27.5, against a limit of 27.
+The byte costs nothing that can be measured: eight seeds had a mean of 27.7 before and 28.0 after, each scattered from 26 to 30. A tester found that the mean had been 23.0 at `360ebce5`, where the limit was set, and was already 27.6 at `a4f28431`.
+**Nobody knows why it rose.** The limit is now 28, which fits seed 1 and only half of the others, and the median node, which is steady at 12.8 to 13.3, has a limit of its own.
