@@ -12,7 +12,7 @@ Found by a tester, in the fix of [operate-2](operate-2-a-lying-planner.md).
 2. No check of files can help there: those nodes hold and see exactly what they would if there had been no change, and then they must sign. So the fact comes the way the plan's hash does. `offer` prints the epoch that its ledger has reached, each operator tells the others, and `endorse` requires the highest as `--epoch`.
    A ledger is synced when an epoch ends, so an honest signer of a receipt tells of that receipt's epoch or a later one. The number is enough, since each roster is certified by the one before.
 
-A liar who tells of too high an epoch only holds the rescue up, until it is asked to make the plan and cannot. Operators who all give too low a number, against what they were told, have only the first part.
+A liar who tells of too high an epoch only holds the rescue up, until it is asked for its offer from its own hand, which proves an epoch. One that gives none counts as gone. (The manual first asked for a plan instead, which a tester showed to be no way out.) Operators who all give too low a number, against what they were told, have only the first part.
 
 **The tests.** `RescuePlansTest.aPlanThatKeepsBackAChangeOfRosterIsNotEndorsed` and `norIfOnlyAnOperatorsWordTellsOfTheChange`. Each fails without its part.
 

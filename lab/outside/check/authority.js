@@ -22,8 +22,7 @@ export function* unauthorised(order) {
 
     if (kind === 'enrol' || kind === 'appointSteward') of(created - 1).keys.add(operation.key);
     if (kind === 'addKey' || kind === 'rotateKey') own.keys.add(operation.key);
-    const isByLaterKey = ['appoint', 'withdraw'].includes(motion.kind) && [...of(account).trustees].some((trustee) => trustee.startsWith(`${signer} `));
-    if (motion.kind && account !== signer && !isByLaterKey && !of(account).trustees.has(`${signer} ${key}`)) yield { position, why: 'a stranger has voted' };
+    if (motion.kind && account !== signer && !of(account).trustees.has(`${signer} ${key}`)) yield { position, why: 'a stranger has voted' };
     if (motion.kind === 'keepOnly') of(account).recoveries.push({ signer, key: motion.key });
     if (motion.kind === 'grant') of(account).grants.push({ signer, ...motion.mandate, paidMonths: new Set() });
     if (motion.kind === 'cancel') of(account).grants.filter(({ name }) => name === motion.name).forEach((grant) => (grant.isCancelled = true));
