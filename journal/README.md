@@ -195,3 +195,155 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [391](391-an-attack-on-the-changes.md) An attack on the changes since `b8db2d5`
 - [394](394-the-check-from-outside-after-the-rewrite.md) The check from outside, after the rewrite
 - [480](480-seeds-that-aim-at-the-pacing.md) Seeds that aim at the pacing, and P8 from outside
+
+## Bugs
+
+One entry for each, by its id. Those that are still open are in the README's [known issues](../README.md#known-issues).
+
+- [archive-1](archive-1-lines-after-a-vote-and-new-disks.md) A first archive that comes after a vote to release and new disks stops, and those statements are lost. Open
+- [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
+- [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
+- [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one
+- [clients-4](clients-4-old-run-called-paid.md) The page called this month's wages paid, when it was last month's
+- [clients-5](clients-5-nothing-was-done.md) The page said "nothing was done" of a run that was paid
+- [clients-6](clients-6-half-paid-run.md) `pay` said "nothing was sent" of a run that was half paid
+- [clients-7](clients-7-old-tab.md) A tab that was left open threw away another key, or mixed two accounts' statements
+- [clients-8](clients-8-hidden-row.md) The page paid a row that no spreadsheet shows
+- [clients-9](clients-9-feed-counts-twice.md) Books that were kept from the feed counted every pay run twice
+- [clients-10](clients-10-unproved-balances.md) A statement gave balances for a moment that nothing proved
+- [clients-11](clients-11-lost-output.md) A statement or an invitation that could not be written exited with 0
+- [clients-12](clients-12-reads-go-backward.md) Reads went backward, in three ways
+- [clients-13](clients-13-runs-share-a-folder.md) A pay run overwrote the folder of another payer's run, or of an enrolment
+- [clients-14](clients-14-pings.md) One node that pinged and never read ended an archive, or any Java client
+- [clients-15](clients-15-long-lists.md) One answer from a lying node crashed the page, or a TypeScript program
+- [clients-16](clients-16-false-headers.md) False headers from one node hung a Java client
+- [clients-17](clients-17-stopped-key-vouches.md) A steward's stolen key went on vouching for names after it was stopped
+- [clients-18](clients-18-nodes-words.md) A node could write on the member's terminal
+- [clients-19](clients-19-foreign-link.md) The co-op's own page joined a stranger's network
+- [clients-20](clients-20-enrolled-twice.md) A code that was enrolled twice caught the page in the first account
+- [clients-21](clients-21-formula-after-a-semicolon.md) A reference became a formula in spreadsheets that cut at semicolons
+- [clients-22](clients-22-garbled-text.md) Without a UTF-8 locale, a garbled reference was signed
+- [clients-23](clients-23-dripped-statement.md) A node that gave a statement a line at a time was never left
+- [clients-24](clients-24-two-odd-answers.md) Two small answers let a liar spoil what honest nodes gave, in TypeScript
+- [clients-25](clients-25-two-new-keys.md) Two `key new` at once both showed a code, and one of the keys was lost
+- [clients-26](clients-26-equal-payments-side-by-side.md) Of two equal payments made side by side, one said "done" and was not made
+- [clients-27](clients-27-statement-cut-short.md) A statement of a period that was over lacked its last payments
+- [clients-28](clients-28-text-taken-for-options.md) A post that began with "-h" was not made, and the command exited with 0
+- [clients-29](clients-29-symbolic-link-replaced.md) `--out` replaced a symbolic link
+- [clients-30](clients-30-finished-run-exits-with-0.md) A finished run exited with 0, and paid nobody
+- [clients-31](clients-31-were-not-made.md) `mandate collect` said "were not made" of a payment that was made
+- [clients-32](clients-32-wrong-number.md) A newcomer who typed a wrong account number was shut out of her own account
+- [clients-33](clients-33-feed-of-many-accounts.md) A feed of some hundreds of accounts gave nothing, and no error
+- [clients-34](clients-34-nothing-is-due.md) `mandate collect` said "Nothing is due" from an old answer
+- [clients-35](clients-35-enrolment-left-unknown.md) An enrolment that was resumed left a member out for good
+- [clients-50](clients-50-rent-collected-twice.md) A rent that was set up again after a change of key was collected twice in that month
+- [clients-51](clients-51-link-seems-used.md) A node that lagged behind a fresh invitation made it seem used
+- [clients-52](clients-52-repeat-with-another-key.md) A payment that was repeated with another key of the account was made twice
+- [clients-53](clients-53-sent-by-hand.md) A payment that was sent by hand was made again by the job that still retried
+- [clients-54](clients-54-invitation-only-in-memory.md) An invitation's key was lost with the answer
+- [clients-55](clients-55-up-on-anothers-port.md) `commons up` said "is up" while another network had its port
+- [clients-56](clients-56-old-run-after-a-kill.md) A run that was finished long ago passed for a new one after a kill
+- [clients-57](clients-57-link-that-leads-nowhere.md) Half a file was left behind a symbolic link
+- [clients-58](clients-58-json-old-key-and-position.md) The JSON API showed a replaced key, and ignored a statement's `min_position`
+- [clients-59](clients-59-page-says-more-than-its-lines.md) The page said more of payments than their lines showed
+- [clients-60](clients-60-the-pages-invitation.md) The page keeps an invitation's key only in memory
+- [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) A repeat that failed beside one that succeeded advises a repeat that pays again
+- [clients-62](clients-62-again-removes-a-jobs-file.md) `--again` removes the file that a retrying job needs
+- [clients-63](clients-63-a-new-payment-is-taken-for-a-repeat.md) After `send pending/FILE`, an equal payment says "done" and is not made
+- [clients-64](clients-64-an-enrolment-after-a-change-of-key.md) An enrolment that was repeated with a new key called its own rows not done
+- [door-1](door-1-feed-subjects.md) Eight requests for a feed killed a node
+- [door-2](door-2-key-updates.md) TLS key updates stopped a node's links, and filled its heap
+- [door-3](door-3-calls-passed-on.md) One seat's address could take over the links between honest nodes
+- [door-4](door-4-split-hello.md) TLS records of one byte cut a node off
+- [door-5](door-5-slow-names.md) Slow host names kept honest nodes from calling each other
+- [door-6](door-6-json-names.md) The names in refused JSON stayed in the heap
+- [door-7](door-7-replayed-batches.md) One node filled every other node's events with the same six posts
+- [door-8](door-8-repeats-starve.md) A swamped node shut out repeats, even from a receipt that exists
+- [door-9](door-9-free-actions.md) A member could have any number of actions carried, charged to nobody
+- [door-10](door-10-reads-from-archives.md) A few bytes to a node drew whole blocks from an archive, without limit
+- [door-11](door-11-an-archives-port.md) 64 half-sent requests kept every node from an archive
+- [door-12](door-12-many-prefixes.md) Forgeries from many prefixes kept newcomers out
+- [door-13](door-13-feed-resume.md) A feed that was cut off before its first position skipped entries
+- [door-14](door-14-pipelined-refusal.md) A payment that was made was answered "too large, refused"
+- [door-15](door-15-long-numbers.md) JSON could not look up a number of 19 digits
+- [door-16](door-16-outsiders.md) An operator could have every node call an outsider for ever
+- [history-1](history-1-new-disks-have-no-lines.md) Disks that were replaced in turn took every statement off the nodes. Fixed while nothing is released, and otherwise open
+- [history-2](history-2-a-gap-and-then-new-disks.md) An archive with a gap stopped for good if all disks were replaced while it was away. Fixed for new accounts, and open for dormant ones
+- [known-1](known-1-pages-in-31-bits.md) The count of pages ends at 2^31, and the heap grows by 400 MB a year
+- [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
+- [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open
+- [known-4](known-4-the-long-run.md) `long-run.json` gave up 551,000 actions at full size
+- [known-5](known-5-seeds-that-fail-p6.md) Random seeds fail P6 now and then. Open
+- [ledger-1](ledger-1-locked-guardians.md) One guardian's key locked two accounts for good
+- [ledger-2](ledger-2-two-officers.md) A treasury with two officers lost its credits with one phone
+- [ledger-3](ledger-3-many-posts.md) Every node ran out of memory at 2^30 pages of posts
+- [ledger-4](ledger-4-former-trustees.md) A trustee's replaced key kept its vote, and still counted
+- [ledger-5](ledger-5-planted-mandate.md) A mandate from before the officers paid from the treasury
+- [ledger-6](ledger-6-silenced-owner.md) A thief kept the owner from voting
+- [ledger-7](ledger-7-account-memory.md) No vote helped a treasury after 2,882 runs
+- [ledger-8](ledger-8-crowded-out-rent.md) Rent by mandate had no reserve
+- [ledger-9](ledger-9-failed-batches.md) A failed batch was charged 86 times its size
+- [ledger-10](ledger-10-a-leading-motion-outlives-its-key.md) A recovery that already leads goes through, though a guardian has replaced the key that voted
+- [load-1](load-1-live-connections-dropped.md) In an overload the library cut connections that were answering
+- [load-2](load-2-recruits-take-the-door.md) One steward with 64 prefixes took the door from every proxy
+- [load-3](load-3-repeats-shut-out.md) One co-op's flood shut out members whose first node was down
+- [load-4](load-4-verdict.md) The runner said "every promise kept" when nobody was served
+- [load-5](load-5-partitions-leak.md) The runner's partitions healed by themselves
+- [operate-1](operate-1-emptied-nodes-as-witnesses.md) Nodes on empty disks took each other's word, and the network went on from an old block
+- [operate-2](operate-2-a-lying-planner.md) A lying planner had honest operators sign receipts away
+- [operate-3](operate-3-a-replayed-offer.md) An offer from an earlier occasion passed for a node's last word
+- [operate-4](operate-4-a-forged-founding-state.md) A newcomer believed any founding state that it was handed
+- [operate-5](operate-5-split-signatures.md) Split signatures ended the network for good
+- [operate-6](operate-6-the-founders-lose-their-disks.md) Founders on empty disks linked only to each other, and never came back from a rescue
+- [operate-7](operate-7-a-late-offer.md) After a late offer all finished, and the network stayed down
+- [operate-8](operate-8-garbled-imports.md) Imports garbled texts, and took a space's only admin
+- [operate-9](operate-9-a-rescued-post-without-its-text.md) A rescue threw away the texts of posts that were in its own logs
+- [operate-10](operate-10-a-block-key-changes-hands.md) A proposal that handed a seat's block key to another was described as no change
+- [operate-11](operate-11-spoiled-evidence.md) A rescue stored a block whose evidence a liar had spoiled
+- [operate-12](operate-12-the-doctors-count.md) `doctor` said "can lose 1 more" of a network that had stopped
+- [operate-13](operate-13-no-inodes.md) A disk that ran out of inodes halted the node for good
+- [operate-14](operate-14-the-doctor-passes-a-halted-node.md) `doctor` passed a node that had halted
+- [operate-15](operate-15-moved-peers.md) A node that only dials out never came back from a lost disk once its peers had moved
+- [operate-16](operate-16-damaged-write-ahead-log.md) One flipped bit in the ledger's log dropped later blocks without a word, and `audit` passed it
+- [operate-17](operate-17-ready-without-blocks.md) A node that was removed while silent said `serving` for ever
+- [operate-18](operate-18-a-quote-that-is-not-closed.md) A stray quote in `posts.csv` swallowed the rows after it
+- [operate-19](operate-19-seventeenth-proposal.md) An operator's 17th proposal closed its oldest, and nobody was told
+- [operate-20](operate-20-a-backup-of-retired-keys.md) A rescue with retired keys said "Signed", and the others had given up their epoch
+- [operate-21](operate-21-a-new-operators-key.md) `coop init --new-node-key` silently made a new operator's key
+- [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
+- [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
+- [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
+- [order-4](order-4-calling-again.md) Calling again and again filled a node's heap
+- [order-5](order-5-a-hoard-larger-than-the-buffer.md) A hoard that was larger than one sender's room in the buffer stopped the network for good
+- [order-6](order-6-sponsored-forks-fill-the-heap.md) In a stall, sponsored forks filled the heap in four minutes. The crash is fixed; a stall in large rosters is open
+- [order-7](order-7-a-lost-disk-at-a-change-of-epoch.md) A node that lost its disk just after a change of epoch signed a slot twice
+- [order-8](order-8-a-pledge-after-a-restart.md) One liar and one restart of an honest node stopped the network for good
+- [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
+- [promises-5](promises-5-answers-from-the-past.md) Emptied nodes said `serving`, and answered from the past
+- [promises-7](promises-7-far-archive.md) With an archive 30 ms away, no action of the last hours was found by its number
+- [promises-8](promises-8-neither-receipt-nor-proof.md) While no archive answered, a resubmitted action got neither its receipt nor a proof
+- [rescue-1](rescue-1-a-hoarder-takes-a-sponsors-place.md) A hoarder counted among its own sponsors, and kept a needed node from following
+- [rescue-2](rescue-2-a-planner-chooses-the-roster.md) A lying planner chose which roster had to endorse
+- [rescue-3](rescue-3-going-without-a-signer.md) Going without a node that has signed can split a rescue's signatures; open
+- [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
+- [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
+- [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history
+- [storage-4](storage-4-a-volume-with-a-lost-page.md) After a vote to release, later posts of that volume could not be read, and erasing one stopped the archive
+- [storage-5](storage-5-receipts-after-a-gap.md) After a vote to release, receipts that the archive held were not found
+- [storage-6](storage-6-planted-blocks.md) A founder could plant blocks in the copy of `founded/` that a newcomer starts from
+- [storage-7](storage-7-a-flipped-bit-in-a-founding-copy.md) One flipped bit in a copy of `founded/` stopped the network when somebody read that post
+- [storage-9](storage-9-unreleased-in-an-archive.md) A node did not ask an archive for a block that was not released
+- [storage-10](storage-10-a-full-archive.md) An archive that could not write filled its heap
+- [storage-11](storage-11-an-endless-archive.md) One lying archive took all of a node's threads for archives
+- [storage-12](storage-12-long-block.md) One lying node could make a block that no node could read from an archive
+- [storage-13](storage-13-a-lost-text.md) A post whose text no node held stopped every archive, and could not be erased
+- [storage-14](storage-14-founders-have-left.md) A node on an empty disk never came back once too few founders were left
+- [storage-15](storage-15-audit-of-false-lines.md) `commons audit` passed an archive whose lines were false
+- [storage-16](storage-16-audit-after-coming-back.md) `commons audit` failed an honest node that had just come back
+- [storage-17](storage-17-audit-after-a-vote.md) `commons audit` failed every honest archive that came after a vote to release
+- [storage-18](storage-18-damaged-lines.md) One damaged volume of lines took all later statements off an archive
+- [storage-20](storage-20-lost-snapshot.md) A node waited for ever for a snapshot that its peers had lost
+- [storage-21](storage-21-erased-texts-stay.md) An erased text stayed in evidence, in the founding state, and in folders that were set aside. Partly open
+- [storage-22](storage-22-unread-progress.md) One failed read of `progress` sent an archive back to the genesis
+- [storage-23](storage-23-statements-after-a-gap.md) After a vote to release, most members got no statement of the next period
+- [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts holds up all other answers on its connection

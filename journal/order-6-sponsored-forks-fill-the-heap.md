@@ -20,6 +20,6 @@ Nobody has done it to a whole network: the liars must get their forks built on b
 - Leave the payloads of unconfirmed events in the log, and read them when they are ordered. An event then takes 3.4 KB at 300 seats whatever it carries, and the pledge for payload is a limit on the disk. With the first, that fits.
 - Once a creator is known to fork, build on no more of its events unless they are confirmed. That does not help the bound, but makes the attack a race.
 
-Besides, a node forgets its pledges and confirmations when it stops ([b-hoards-1](b-hoards-1-a-pledge-after-a-restart.md)). Logging them would close the two gaps that this leaves.
+Besides, a node forgets its pledges and confirmations when it stops ([order-8](order-8-a-pledge-after-a-restart.md)). Logging them would close the two gaps that this leaves.
 A tester found more by reading. After a start a node backs junk in its log, and its accounts of memory begin at nothing, so restarts in a stall void the bound; logging what is backed, and charging the log to the accounts, would mend that.
 And one liar can fill one node's pledge with a side branch, so that it builds on none of the peers that build on the liar, until that is pruned: nobody answers a poll while rounds are quick.

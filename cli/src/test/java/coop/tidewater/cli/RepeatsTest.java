@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command that is repeated does nothing twice, and an old action does not pass for a new one. */
 @Timeout(300)
@@ -38,6 +39,25 @@ class RepeatsTest {
     @Test
     void aPaymentIsMadeOnceThoughTwoRepeatsOverlap() throws InterruptedException {
         losingItsAnswer("pay bob 100 --as alice");
+        // It hangs, so the member tries the other nodes, in another terminal.
+        whileARepeatHangs(() -> new Terminal(network.folder).run("net", "pay bob 100 --as alice"));
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "clients-61: the repeat that succeeds removes the file",
+            withExceptions = AssertionError.class)
+    void andThoughOneOfThemFailsAndIsRepeatedAsItAdvises() throws InterruptedException {
+        losingItsAnswer("pay bob 100 --as alice");
+        whileARepeatHangs(() -> losingItsAnswer("pay bob 100 --as alice"));
+
+        new Terminal(network.folder).run("net", "pay bob 100 --as alice");
+
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+    }
+
+    private void whileARepeatHangs(Runnable meanwhile) throws InterruptedException {
         var isWaiting = new CountDownLatch(1);
         var mayAnswer = new CountDownLatch(1);
         try (var slow = new FalseNode(asked -> {
@@ -50,12 +70,10 @@ class RepeatsTest {
             var firstRepeat = CompletableFuture.runAsync(() -> new Terminal(network.folder)
                     .run("net", "pay bob 100 --as alice --timeout 120 --node " + slow.listen()));
             isWaiting.await();
-            // It hangs, so the member tries the other nodes, in another terminal.
-            new Terminal(network.folder).run("net", "pay bob 100 --as alice");
+            meanwhile.run();
             mayAnswer.countDown();
             firstRepeat.join();
         }
-        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
     }
 
     /** The action is ordered, and the command gets no proof of that: as when it is killed, or the link breaks. */
@@ -175,11 +193,41 @@ class RepeatsTest {
     @Test
     void aJobThatRetriesPaysOnceThoughItsActionWasSentByHand() throws IOException {
         losingItsAnswer("pay bob 100 --as alice");
+        sendByHand();
+        network.succeeds("pay bob 100 --as alice");
+        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
+    }
+
+    @Test
+    @ExpectedToFail(value = "clients-62: --again removes the job's file", withExceptions = AssertionError.class)
+    void andThoughASecondPaymentIsMadeBeforeItRetries() throws IOException {
+        losingItsAnswer("pay bob 100 --as alice");
+        sendByHand();
+        network.succeeds("pay bob 100 --as alice --again 1");
+
+        new Terminal(network.folder).run("net", "pay bob 100 --as alice");
+
+        assertThat(network.succeeds("balance alice")).contains("has 800 credits");
+    }
+
+    @Test
+    @ExpectedToFail(value = "clients-63: it is taken for a repeat", withExceptions = AssertionError.class)
+    void aNewPaymentThatSucceedsIsMadeThoughAnEqualOneWasSentByHand() throws IOException {
+        Files.writeString(network.folder.resolve("once"), network.succeeds("pay bob 100 --as alice --sign-only"));
+        losingItsAnswer("send @once");
+        sendByHand();
+
+        int exitCode = new Terminal(network.folder)
+                .run("net", "pay bob 100 --as alice")
+                .exitCode();
+
+        assertThat(network.succeeds("balance alice")).contains(exitCode == 0 ? "has 800 credits" : "has 900 credits");
+    }
+
+    private void sendByHand() throws IOException {
         try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
             network.succeeds("send " + pending.findFirst().orElseThrow());
         }
-        network.succeeds("pay bob 100 --as alice");
-        assertThat(network.succeeds("balance alice")).contains("has 900 credits");
     }
 
     @Test

@@ -173,6 +173,22 @@ class RunsTest {
     }
 
     @Test
+    void anEnrolmentKnowsItsOwnRowsThoughTheStewardHasChangedKeys() throws IOException {
+        write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code());
+        network.succeeds("enrol @new.csv --as steward");
+        RunFolder folder = RunFolder.of(network.wallet(), "new.csv");
+        String results = Files.readString(folder.resultsFile());
+        // As if it had been killed before the answer came.
+        Files.delete(folder.resultsFile());
+        Files.delete(folder.receiptsFile());
+        network.succeeds("key new phone");
+        network.succeeds("key rotate phone --as steward");
+
+        assertThat(network.succeeds("enrol @new.csv --as phone")).contains("1 of 1 rows done");
+        assertThat(folder.resultsFile()).hasContent(results);
+    }
+
+    @Test
     void aRunThatWasFinishedLongAgoDoesNotPassForANewOneAfterAKill() throws IOException {
         write("wages.csv", "account,credits\n1-95,10");
         network.succeeds("pay @wages.csv --as alice");

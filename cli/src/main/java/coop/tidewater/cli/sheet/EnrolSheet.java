@@ -2,6 +2,7 @@ package coop.tidewater.cli.sheet;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
@@ -50,7 +51,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                     IntFunction<Action> actionOf =
                             row -> current.sign(row, sheet.rows().get(row).operation(), key.secret());
                     sender.send(sheet.rows().size(), actionOf);
-                    List<Integer> displaced = lookUpUnknown(results, actionOf, log);
+                    List<Integer> displaced = lookUpUnknown(results, current, actionOf, log);
                     if (displaced.isEmpty()) {
                         break;
                     }
@@ -75,7 +76,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
     }
 
     /** Gives the rows that are proved not to be done, as when the steward's other device has used their numbers. */
-    private List<Integer> lookUpUnknown(RunResults results, IntFunction<Action> actionOf, ReceiptLog log)
+    private List<Integer> lookUpUnknown(RunResults results, RunPlan plan, IntFunction<Action> actionOf, ReceiptLog log)
             throws IOException {
         var displaced = new ArrayList<Integer>();
         for (int row : results.unknownRows()) {
@@ -91,6 +92,12 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
             switch (fate) {
                 case Fate.Applied(Receipt receipt) -> {
                     log.append(new ReceiptLog.Entry(row, action, receipt));
+                    results.receipted(row, receipt);
+                }
+                // This very row, as it was signed before the steward changed keys.
+                case Fate.Displaced(Action earlier, Receipt receipt)
+                when plan.made(earlier, row) && PendingFile.asksFor(earlier, action.operation()) -> {
+                    log.append(new ReceiptLog.Entry(row, earlier, receipt));
                     results.receipted(row, receipt);
                 }
                 case Fate.Displaced(Action rival, Receipt _) -> {

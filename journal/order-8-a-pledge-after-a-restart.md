@@ -1,4 +1,4 @@
-# b-hoards-1: one liar and one restart of an honest node stopped the network for good
+# order-8: one liar and one restart of an honest node stopped the network for good
 
 Found by a tester, in the fix of [order-2](order-2-a-hoard-beyond-a-sponsors-means.md).
 
