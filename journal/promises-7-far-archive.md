@@ -1,15 +1,14 @@
 # promises-7: with an archive 30 ms away, no action of the last hours was found by its number
 
-Found by the check from outside. **It is mended only in part, and is still open.**
+Found by the check from outside.
 
-**Cause.** Only final volumes of lines were bisected. The up to 62 newer ones were walked one after another, at three reads each, and the walk gave up after a second.
+**Causes.** Only final volumes of lines were bisected. The up to 62 newer ones were walked one after another, at three reads each, and the walk gave up after a second.
+With that mended the trial still failed: a connection's questions went to the archives one at a time, each for some twenty round trips, so four a second filled its line.
 
-**Fix.** They are searched side by side, sixteen at a time, in reads of at most 256 KiB so that a lying archive cannot fill the heap.
+**Fix.** The volumes are searched side by side, sixteen at a time, in reads of at most 256 KiB so that a lying archive cannot fill the heap. A connection has up to eight questions under way, and a node sixteen, where it had one and eight.
 
-**Test.** `LineArchiveTest.anActionIsSoughtInAllVolumesThatAreNotFinalAtOnce`, which fails with one at a time.
+**Tests.** `LineArchiveTest.anActionIsSoughtInAllVolumesThatAreNotFinalAtOnce`, which fails with one at a time. `FarArchiveTest` was the expected failure, and passes.
 
-**Rerun.** `outside.js run --seed 9189 --nodes 4 --seconds 40 --rate 400 --trial far-archive` still fails, on a machine with five times more work than cores. By its position the action came in 1.5 s. By its number, and sent again,
-it did not come in 120 s: the nodes said that the connection's line for the archives was full. That line of 256 is served one question at a time, each takes some twenty round trips, and the run's other members put about four a second into it.
-`FarArchiveTest`, which is expected to fail, shows the line. Left to try: several turns at once for one connection, keeping an archive's catalogue and indexes between questions, and dropping questions that have waited too long.
+**Rerun.** `outside.js run --seed 9189 --nodes 4 --seconds 40 --rate 400 --trial far-archive` keeps every promise, on a busy machine.
 
-**Cost.** One search may make some 190 short reads of an archive.
+**Cost.** One search may make some 190 short reads of an archive. A lying archive can have twice as much read from it at once, and two connections can keep all of a node's readers busy for one question's time, where it took eight.

@@ -1,13 +1,13 @@
-# thin-1: on a thin uplink, a long page of posts holds up all other answers on its connection
+# thin-1: on a thin uplink, a long page of posts held up all other answers on its connection
 
-Found by the check from outside. **It is open.** `ThinUplinkTest` is its expected failure.
+Found by the check from outside.
 
 **How it showed.** `outside.js run --seed 9161 --nodes 4 --rate 50 --trial texts-in-turn,recall`, and seed 9089, broke `each node gives what the archive holds`: questions about the past met silence for 5 s, or `overloaded`. Nothing was lost or wrong.
 
 **Cause.** That trial writes pages of 3.8 MB, and sets `uplink-megabits = 10`, of which clients get at most 70%. So one page takes at least 4.4 s. The recall asks for four at once, on the connections of its other questions, waits 5 s for any answer, and then asks again.
-An answer is sent whole and cannot be called off. While it is unsent the connection's other questions wait (`Caller.isCongested`), or are shed if it also brings actions, and each repeated question adds a page.
+An answer was sent whole. While it was unsent the connection's other questions waited, or were shed if it also brought actions, and each repeated question added a page.
 
-Seed 9161 was run three times, on a busy machine (the first two side by side):
+Seed 9161 was run three times before the fix, on a busy machine (the first two side by side):
 
 | | Answers withheld | Given by no node in time |
 |---|---|---|
@@ -17,4 +17,10 @@ Seed 9161 was run three times, on a busy machine (the first two side by side):
 
 In the first run each node read 2 to 4 MB from the archive in about 90 s, where the ration allows 22, and no sample of it showed a wait. So the ration is not the cause, nor is the line of promises-7. The last two were experiments; the trial is unchanged.
 
-**Left to try.** Send a long answer in pieces between the short ones, or let a page be asked for in parts. Either changes the protocol. Until then, fetch whole pages on a connection of their own, and wait as long as the link needs; an archive waits 20 s.
+**Fix.** On the WebSocket, blocks and pages of over 32 KiB go in parts, each when the last is out, and other replies go between them (`LongReplies`). Only further questions for blocks and pages wait until they are sent.
+
+**Tests.** `ThinUplinkTest` was the expected failure, and passes. `ReplyPartsTest` has what a lying node may try.
+
+**Rerun.** Not yet.
+
+**Cost.** A new frame, 7, which every client of the WebSocket that asks for blocks or pages must read. The Java library and `lab/outside` do; the TypeScript library uses HTTP. The library holds a long reply twice for a moment.

@@ -16,6 +16,7 @@ export class Connection {
   #trust;
   #observer;
   #unsent = [];
+  #parts = [];
   #waiting = new Map();
   #nextTag = 0;
   #anchor = Promise.resolve(null);
@@ -64,6 +65,7 @@ export class Connection {
         if (frame.kind === 'nextEpoch') this.#observer.header(await this.#trust.follow(frame));
         if (frame.kind === 'at') this.#anchor = this.#prove(frame);
         if (frame.kind === 'reply') this.#answer(frame);
+        if (frame.kind === 'part') this.#join(frame);
       }
     } catch (error) {
       this.#observer.unproved(error.message);
@@ -81,6 +83,16 @@ export class Connection {
       this.#observer.unproved(error.message);
       return null;
     }
+  }
+
+  #join({ tag, isLast, bytes }) {
+    demand(this.#parts.every((part) => part.tag === tag), 'the parts of two replies are mixed');
+    this.#parts.push({ tag, bytes });
+    if (!isLast) return;
+    const reader = new Reader(Buffer.concat(this.#parts.splice(0).map((part) => part.bytes)));
+    const reply = shapes.reply(reader);
+    demand(reader.isDone, 'bytes after a reply');
+    this.#answer({ tag, reply });
   }
 
   #answer({ tag, reply }) {

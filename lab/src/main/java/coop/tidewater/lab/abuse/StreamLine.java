@@ -2,6 +2,7 @@ package coop.tidewater.lab.abuse;
 
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.ReplyParts;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.wire.Decoder;
@@ -27,6 +28,8 @@ abstract class StreamLine extends Line {
     private static final int MAX_ANSWER_BYTES = 128 << 20;
     private static final int MAX_HANDSHAKE_BYTES = 8192;
 
+    private final ReplyParts parts = new ReplyParts(MAX_ANSWER_BYTES);
+    private int partBytes;
     private boolean isOpen;
     private @Nullable Anchor anchor;
 
@@ -76,6 +79,12 @@ abstract class StreamLine extends Line {
         for (var in = new Decoder(ByteBufUtil.getBytes(frames.content())); in.remaining() > 0; ) {
             int before = in.remaining();
             Frame frame = Frame.decode(in, anchor);
+            int bytes = before - in.remaining();
+            if (frame instanceof Frame.Part part) {
+                bytes += partBytes;
+                partBytes = part.isLast() ? 0 : bytes;
+                frame = parts.take(part, anchor).map(Frame.class::cast).orElse(part);
+            }
             if (frame instanceof Frame.At at) {
                 anchor = at.anchor();
             } else if (frame instanceof Frame.Reply(long tag, Response response)) {
@@ -84,7 +93,7 @@ abstract class StreamLine extends Line {
                                 ? Deed.problem(problem.code().slug())
                                 : Deed.ANSWERS,
                         1);
-                answered(context.channel(), tag, response, before - in.remaining());
+                answered(context.channel(), tag, response, bytes);
             }
         }
     }

@@ -188,7 +188,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
         Anchor anchor = null;
         while (frames.remaining() > 0) {
             switch (Frame.decode(frames, anchor)) {
-                case Frame.Delta _ -> throw new MalformedException("a device asks for no deltas");
+                case Frame.Delta _, Frame.Part _ -> throw new MalformedException("a device gets its reply whole");
                 case Frame.Founding founding -> verifier.learn(founding.genesis());
                 case Frame.NextEpoch next -> verifier.learn(next.edit());
                 case Frame.At at ->

@@ -6,6 +6,8 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.wire.Encoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Sends responses as they come, several to an HTTP chunk or a WebSocket message. */
@@ -65,9 +67,17 @@ final class Chunks implements Responder {
         }
     }
 
-    private void writeChunk() {
+    /** Sends that behind what was written, at once. */
+    ChannelFuture send(Consumer<Encoder> frames) {
+        frames.accept(chunk);
+        ChannelFuture sent = writeChunk();
+        channel.flush();
+        return sent;
+    }
+
+    private ChannelFuture writeChunk() {
         ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
         chunk = new Encoder(); // Nobody would count a buffer that an idle connection kept.
-        channel.write(wrap.apply(bytes));
+        return channel.write(wrap.apply(bytes));
     }
 }

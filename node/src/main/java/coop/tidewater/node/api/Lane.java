@@ -46,7 +46,12 @@ final class Lane {
     }
 
     void askForTurn() {
-        while (!queue.isEmpty() && turns < (isBusyHub() ? destination.turnsAtOnce() : 1)) {
+        askForTurns(1);
+    }
+
+    /** For work that mostly waits, several at once. */
+    void askForTurns(int atOnce) {
+        while (!queue.isEmpty() && turns < Math.max(atOnce, isBusyHub() ? destination.turnsAtOnce() : 1)) {
             var turn = new ArrayList<Ticket>();
             while (!queue.isEmpty() && turn.size() < destination.requestsPerTurn()) {
                 turn.add(queue.remove());

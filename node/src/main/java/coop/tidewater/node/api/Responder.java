@@ -11,4 +11,9 @@ interface Responder {
 
     /** Sends what was written. */
     void flush();
+
+    /** What it has yet to give the socket after that. */
+    default long heldBytes() {
+        return 0;
+    }
 }

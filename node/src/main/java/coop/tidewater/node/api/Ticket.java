@@ -4,12 +4,20 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Query;
 
 /** A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once. */
 record Ticket(Asker caller, long tag, Request request, long arrivalNanos) {
     /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
     void acknowledge() {
         caller.acknowledge(this);
+    }
+
+    /** Whether its answer may be of megabytes. */
+    boolean mayBeLong() {
+        return request instanceof Request.Blocks
+                || request instanceof Request.FirstKeptBlock
+                || request instanceof Request.Read(Query.OfPage _, long _);
     }
 
     /** For the ticket of a submitted action. */

@@ -46,8 +46,8 @@ final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
         channel.pipeline().remove(HttpServerKeepAliveHandler.class);
         channel.pipeline().replace(Router.class, "messages", new WebSocketFrameAggregator(Request.MAX_MESSAGE_BYTES));
         channel.pipeline().addAfter("messages", "stream", new WebSocket(caller));
-        caller.respondWith(
-                new Chunks(channel, Chunks.frames(frames), BinaryWebSocketFrame::new, Long.MAX_VALUE, () -> {}));
+        var chunks = new Chunks(channel, Chunks.frames(frames), BinaryWebSocketFrame::new, Long.MAX_VALUE, () -> {});
+        caller.respondWith(new LongReplies(chunks, frames));
     }
 
     @Override

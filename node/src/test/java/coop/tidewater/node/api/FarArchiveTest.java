@@ -11,15 +11,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each read of the archive takes a round trip, and one connection brings the questions of many members. */
 class FarArchiveTest extends WithAnArchive {
     @Test
-    @ExpectedToFail(
-            value =
-                    "promises-7: a connection's questions go to a far archive one at a time, so a busy one's line never drains",
-            withExceptions = AssertionError.class)
     void aConnectionsQuestionsDoNotWaitForOneAnother() throws IOException {
         start(ScriptedNode.keepingLittle());
         listTheArchive();

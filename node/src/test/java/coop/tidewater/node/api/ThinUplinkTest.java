@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page of long posts takes some nine seconds on this link. */
 @Tag("long")
@@ -24,7 +23,6 @@ class ThinUplinkTest {
     private static final long BYTES_PER_SECOND = 5_000_000 / Byte.SIZE;
 
     @Test
-    @ExpectedToFail(value = "thin-1: an answer is sent whole", withExceptions = AssertionError.class)
     void aLongPageHoldsUpNoOtherReadOnItsConnection() throws Exception {
         var budget = new ApiBudget(256 << 20, 512, BYTES_PER_SECOND, () -> 0, () -> false);
         try (var node = new ScriptedNode(1, Optional.empty(), budget);

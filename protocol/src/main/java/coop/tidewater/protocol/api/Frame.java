@@ -31,6 +31,7 @@ public sealed interface Frame {
                         in.varint(ReplyDeltas.MAX_BYTES),
                         in.varint(ReplyDeltas.MAX_BYTES),
                         in.bytes(ReplyDeltas.MAX_BYTES));
+            case 7 -> Part.decode(in);
             default -> throw new MalformedException("there is no frame of kind " + kind);
         };
     }
@@ -75,6 +76,22 @@ public sealed interface Frame {
                     .varint(sameStart)
                     .varint(sameEnd)
                     .bytes(middle);
+        }
+    }
+
+    /** Some of a long reply's response: see {@link ReplyParts}. */
+    record Part(long tag, boolean isLast, byte[] bytes) implements Frame {
+        public static final int MAX_BYTES = 32 << 10;
+
+        private static Part decode(Decoder in) {
+            var part = new Part(in.varint(), in.flag(), in.bytes(MAX_BYTES));
+            MalformedException.require(part.isLast || part.bytes.length == MAX_BYTES, "only the last part is short");
+            return part;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(7).varint(tag).flag(isLast).bytes(bytes);
         }
     }
 

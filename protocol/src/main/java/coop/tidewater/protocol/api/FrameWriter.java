@@ -5,7 +5,10 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +34,61 @@ public final class FrameWriter {
     }
 
     public void write(long tag, Response response, Encoder out) {
-        if (response instanceof Response.Proved proved) {
-            name(proved.anchor(), out);
-        } else if (response instanceof Response.Blocks(List<Block> blocks) && !blocks.isEmpty()) {
-            sendRostersThrough(blocks.getLast().header().epoch(), out);
-        }
+        preambleOf(response).accept(out);
         var reply = new Frame.Reply(tag, response);
         (deltas == null ? reply : deltas.shorten(reply)).encode(out);
+    }
+
+    /** Empty if one part would do. All parts must be written before any of another reply. */
+    public Optional<Parts> inParts(long tag, Response response) {
+        var out = new Encoder();
+        response.encode(out);
+        return out.size() > Frame.Part.MAX_BYTES
+                ? Optional.of(new Parts(tag, out.toBytes(), preambleOf(response)))
+                : Optional.empty();
+    }
+
+    /** A long reply on its way. */
+    public static final class Parts {
+        private final long tag;
+        private final byte[] response;
+        private final Consumer<Encoder> preamble;
+        private int written;
+
+        private Parts(long tag, byte[] response, Consumer<Encoder> preamble) {
+            this.tag = tag;
+            this.response = response;
+            this.preamble = preamble;
+        }
+
+        public int bytes() {
+            return response.length;
+        }
+
+        /** Says whether more are to come. The block is named just before the last, since the replies between name theirs. */
+        public boolean writeNext(Encoder out) {
+            int from = written;
+            written = Math.min(response.length, from + Frame.Part.MAX_BYTES);
+            boolean isLast = written == response.length;
+            if (isLast) {
+                preamble.accept(out);
+            }
+            new Frame.Part(tag, isLast, Arrays.copyOfRange(response, from, written)).encode(out);
+            return !isLast;
+        }
+    }
+
+    /** Writes what the client needs for its check of the response, and lacks by then. It does not keep the response. */
+    private Consumer<Encoder> preambleOf(Response response) {
+        if (response instanceof Response.Proved proved) {
+            Anchor anchor = proved.anchor();
+            return out -> name(anchor, out);
+        }
+        if (response instanceof Response.Blocks(List<Block> blocks) && !blocks.isEmpty()) {
+            long epoch = blocks.getLast().header().epoch();
+            return out -> sendRostersThrough(epoch, out);
+        }
+        return _ -> {};
     }
 
     private void name(Anchor anchor, Encoder out) {
