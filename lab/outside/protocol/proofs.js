@@ -83,8 +83,8 @@ export function openRun(payer, name, proof, header) {
 /** The signature on a forger's event counts as zeros. What the reader gives are views, so they are blanked in a copy. */
 export function hashOfBody(encoded) {
   const copy = Buffer.from(encoded);
-  for (const { event, payload } of Reader.whole(copy, shapes.body).evidence) {
-    if (payload) event.encoded.fill(0, event.encoded.length - 64);
+  for (const { event, item } of Reader.whole(copy, shapes.body).evidence) {
+    if (item) event.encoded.fill(0, event.encoded.length - 64);
   }
   return sha256(copy);
 }

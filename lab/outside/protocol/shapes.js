@@ -123,7 +123,7 @@ const signedEvent = (r) => ({
 const evidence = (r) =>
   oneOf(r, {
     1: () => ({ mark: r.octet(), epoch: r.varint(), accused: r.varint(), event: signedEvent(r), twin: signedEvent(r) }),
-    2: () => ({ event: r.withBytes(signedEvent), payload: r.bytes() }),
+    2: () => ({ event: r.withBytes(signedEvent), index: r.varint(), leaves: r.varint(), path: r.list(() => r.hex()), item: r.bytes() }),
   });
 
 const ruling = (r) => r.withBytes(() => oneOf(r, { 2: () => ({ height: r.varint(), convicted: r.list(number), suspended: r.list(number) }) }));
@@ -203,7 +203,7 @@ const PROBLEMS = [
 
 const inclusion = (r) => ({ id: r.hex(), position: r.varint(), outcome: outcome(r), path: r.list(hash) });
 
-const reply = (r) =>
+export const reply = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'problem', code: PROBLEMS[r.varint()], detail: r.text(), overQuota: r.optional(() => ({ quota: r.varint(), isCoops: r.flag(), retryAfterSeconds: r.varint() })) }),
     1: () => ({ kind: 'receipt', ...inclusion(r) }),
@@ -225,4 +225,5 @@ export const frame = (r) =>
     2: () => ({ kind: 'nextEpoch', ...certified(r), version: r.varint(), vacated: r.list(() => r.varint()), seated: r.list(keptSeat) }),
     3: () => ({ kind: 'at', header: header(r), certificate: r.optional(certificate) }),
     4: () => ({ kind: 'reply', tag: r.varint(), reply: reply(r) }),
+    7: () => ({ kind: 'part', tag: r.varint(), isLast: r.flag(), bytes: r.bytes() }),
   });

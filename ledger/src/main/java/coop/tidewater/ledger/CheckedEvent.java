@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * and it depends on no state, so it is done on other threads while the event waits for its place in the order.
  *
  * @param actions those whose signatures hold
- * @param evidence the fork proofs that hold, and the event itself if anything in it is forged
+ * @param evidence the fork proofs that hold, and the first item in it that is forged
  */
 public record CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evidence> evidence) {
     /** The event's own signature must have been checked, and the roster must be that of its epoch. */
@@ -37,17 +37,19 @@ public record CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evi
         }
         var actions = new ArrayList<Action>(event.payload().count());
         var evidence = new ArrayList<Evidence>();
-        boolean forged = false;
-        for (Item item : event.payload().items()) {
-            switch (check.apply(item)) {
+        List<Item> items = event.payload().items();
+        int firstForged = items.size();
+        for (int index = 0; index < items.size(); index++) {
+            switch (check.apply(items.get(index))) {
                 case CheckedItem.Signed(Action action) -> actions.add(action);
                 case CheckedItem.ProvenFork(ForkProof proof) -> evidence.add(new Evidence.Fork(proof));
-                case CheckedItem.Forged() -> forged = true;
+                case CheckedItem.Forged() -> firstForged = Math.min(firstForged, index);
                 case CheckedItem.Outdated() -> {}
             }
         }
-        if (forged) {
-            evidence.add(new Evidence.Forgery(event.signedHeader(), event.payload()));
+        if (firstForged < items.size()) {
+            evidence.add(
+                    new Evidence.Forgery(event.signedHeader(), event.payload().excerpt(firstForged)));
         }
         return new CheckedEvent(event.hash(), event.epoch(), actions, evidence);
     }

@@ -172,7 +172,7 @@ public final class Founding implements AutoCloseable {
         var tree = new DenseTree();
         while (tree.size() < count) {
             var records = new Run.Builder(table);
-            for (int number = tree.size(); number < count && records.size() < RECORDS_PER_RUN; number++) {
+            for (int number = (int) tree.size(); number < count && records.size() < RECORDS_PER_RUN; number++) {
                 records.add(number, record.apply(number));
             }
             Run run = records.build();

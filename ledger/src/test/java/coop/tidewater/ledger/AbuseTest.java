@@ -131,13 +131,14 @@ class AbuseTest {
                         .toItem());
         List<Evidence> evidence = IntStream.range(0, 66)
                 .mapToObj(seat -> large.event(ofLarge.roster(), seat, 0, items))
-                .<Evidence>map(event -> new Evidence.Forgery(event.signedHeader(), event.payload()))
+                .<Evidence>map(event -> new Evidence.Forgery(
+                        event.signedHeader(), event.payload().excerpt(0)))
                 .toList();
 
         ofLarge.certify(
                 Town.certified(large.apply(ofLarge, List.of(new CheckedEvent(Hash.ZERO, 0, List.of(), evidence)))));
 
-        assertThat(ofLarge.governance().convictions()).hasSizeGreaterThan(20);
+        assertThat(ofLarge.governance().convictions()).hasSize(evidence.size());
         assertThat(ofLarge.blocks(1, 1).getFirst().body()).hasSizeLessThan(ArchiveReader.MAX_READ_BYTES / 2);
     }
 

@@ -2,9 +2,14 @@ package coop.tidewater.ledger;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.FoundingTexts;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.StoreException;
@@ -14,6 +19,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Erasures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +60,52 @@ class FoundingCopyTest {
                             .balance())
                     .isEqualTo(Town.BALANCE);
         }
+    }
+
+    @Test
+    void anErasedTextLeavesItAndANewcomerStillStartsFromIt() throws IOException {
+        long post = 4_444;
+        Ledger donor = town.open();
+        town.perform(
+                donor,
+                Town.read(donor, new Query.OfPost(post)).orElseThrow().post().author(),
+                Town.erasure(donor, post));
+        String text = new String(Town.oldBody(post), ISO_8859_1);
+        assertThat(allFiles()).contains(text);
+
+        FoundingTexts.erase(
+                new FoundingFiles(founded),
+                number -> Town.read(donor, new Query.OfErasures(number)).orElse(Erasures.NONE));
+
+        assertThat(allFiles()).doesNotContain(text).contains(new String(Town.oldBody(post + 1), ISO_8859_1));
+        try (Ledger newcomers = Ledger.open(town.genesis, founded, data)) {
+            assertThatExceptionOfType(NotHeldException.class).isThrownBy(() -> newcomers.read(new Query.OfPost(post)));
+            assertThat(Town.read(newcomers, new Query.OfPost(post + 1))
+                            .orElseThrow()
+                            .text())
+                    .isEqualTo(Town.oldBody(post + 1));
+
+            Block erasing = donor.blocks(1, 1).getFirst();
+            newcomers.replay(erasing);
+            newcomers.certify(erasing.certified());
+            assertThat(Town.read(newcomers, new Query.OfPost(post))
+                            .orElseThrow()
+                            .isErased())
+                    .isTrue();
+            PieceId page = newcomers.takeShortfall().pieces().getFirst();
+            assertThat(newcomers.take(page, donor.piece(page).orElseThrow())).isEqualTo(Delivery.KEPT);
+            assertThat(newcomers.takeShortfall().piecesLeft()).isZero();
+        }
+    }
+
+    private String allFiles() throws IOException {
+        var all = new StringBuilder();
+        try (Stream<Path> files = Files.list(founded)) {
+            for (Path file : files.toList()) {
+                all.append(Files.readString(file, ISO_8859_1));
+            }
+        }
+        return all.toString();
     }
 
     /** Every node that started from that copy would give up its ledger at the first read of the post. */

@@ -396,9 +396,11 @@ class MembershipTest {
 
         assertThat(convicted()).containsExactly(4, 5, 6);
         assertThat(List.of(
-                        new Evidence.Forgery(honest.signedHeader(), honest.payload()),
-                        new Evidence.Forgery(honest.signedHeader(), invented.payload()),
-                        new Evidence.Forgery(misSigned, invented.payload())))
+                        new Evidence.Forgery(
+                                honest.signedHeader(), honest.payload().excerpt(0)),
+                        new Evidence.Forgery(
+                                honest.signedHeader(), invented.payload().excerpt(0)),
+                        new Evidence.Forgery(misSigned, invented.payload().excerpt(0))))
                 .noneMatch(evidence -> evidence.holds(network, roster));
     }
 

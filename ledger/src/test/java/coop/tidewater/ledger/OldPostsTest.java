@@ -139,7 +139,7 @@ class OldPostsTest {
         }
         assertThatThrownBy(() -> town.order(ledger)).isInstanceOf(NotHeldException.class);
         Shortfall shortfall = ledger.takeShortfall();
-        assertThat(shortfall.urgent()).extracting(PieceId::number).containsExactly(1);
+        assertThat(shortfall.urgent()).extracting(PieceId::number).containsExactly(1L);
         shortfall.urgent().forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
 
         assertThat(erase(ledger, AUTHOR, new Operation.Erase(5))).isEqualTo(Verdict.AUTHORSHIP_UNPROVED);

@@ -195,9 +195,10 @@ public final class Node implements AutoCloseable {
         metrics.watch(effects, replica.counters(), ledger);
         metrics.watch(spotChecker);
         keep(new ArchiveWatch(ledger, HttpArchive::new, new SecureRandom()).start(registry));
-        keep(new SetAsideSweeper(
+        SetAsideSweeper sweeper = keep(new SetAsideSweeper(
                         data, host::status, () -> ledger.certified().header().timeMillis())
                 .start());
+        config.foundingState().ifPresent(folder -> sweeper.also(new FoundingSweeper(folder, ledger)));
         loop.start(replica, mesh::flush);
         stopwatch.report();
     }

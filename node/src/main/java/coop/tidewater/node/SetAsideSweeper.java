@@ -36,6 +36,11 @@ final class SetAsideSweeper implements AutoCloseable {
         this.blockTimeMillis = blockTimeMillis;
     }
 
+    /** Has its thread do that as well. It must not throw. */
+    void also(Runnable otherSweep) {
+        thread.scheduleWithFixedDelay(otherSweep, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     SetAsideSweeper start() {
         thread.scheduleWithFixedDelay(this::sweep, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         return this;

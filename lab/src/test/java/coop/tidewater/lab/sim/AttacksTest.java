@@ -113,7 +113,7 @@ class AttacksTest {
         List<Evidence> evidence = body.evidence().stream()
                 .map(Evidence.Forgery.class::cast)
                 .<Evidence>map(
-                        lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.payload()))
+                        lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.excerpt()))
                 .toList();
         return new Block(block.certified(), new BlockBody(evidence, body.entries(), body.ruling()).bytes());
     }

@@ -30,7 +30,7 @@ public final class Backfill {
     private final State state;
     private final WriteBehind disk;
     private final MissingPages missing;
-    private final NavigableMap<Integer, PieceId> asked = new TreeMap<>();
+    private final NavigableMap<Long, PieceId> asked = new TreeMap<>();
     private boolean isAfresh = true;
 
     public Backfill(State state, WriteBehind disk) {
@@ -39,18 +39,18 @@ public final class Backfill {
         this.missing = state.posts().missing();
     }
 
-    private int firstPage() {
-        return (int) Math.max(
+    private long firstPage() {
+        return Math.max(
                 state.posts().firstKeptPage(),
                 state.certifiedGovernance().archives().released().pages());
     }
 
     public boolean lacksAny() {
-        return missing.atOrBelow(Integer.MAX_VALUE - 1) >= firstPage();
+        return missing.atOrBelow(Long.MAX_VALUE) >= firstPage();
     }
 
     public Shortfall takeShortfall() {
-        int firstPage = firstPage();
+        long firstPage = firstPage();
         if (!asked.headMap(firstPage).isEmpty()) {
             asked.clear();
             isAfresh = true;
@@ -59,16 +59,16 @@ public final class Backfill {
                 .map(page -> asked.computeIfAbsent(page, this::idOf))
                 .toList();
         var pieces = new ArrayList<PieceId>();
-        int next = Integer.MAX_VALUE;
+        long next = Long.MAX_VALUE;
         while (asked.size() < MAX_PAGES_ASKED) {
-            Optional<Integer> sought = missing.takeSought();
+            Optional<Long> sought = missing.takeSought();
             if (sought.isEmpty()) {
                 next = missing.atOrBelow(next - 1);
                 if (next < firstPage) {
                     break;
                 }
             }
-            int page = sought.orElse(next);
+            long page = sought.orElse(next);
             if (page >= firstPage && missing.contains(page) && !asked.containsKey(page)) {
                 pieces.add(asked.computeIfAbsent(page, this::idOf));
             }
@@ -113,7 +113,7 @@ public final class Backfill {
         return Delivery.KEPT;
     }
 
-    private void save(int number, Optional<WholePage> records, Run bodies, boolean isWhole) {
+    private void save(long number, Optional<WholePage> records, Run bodies, boolean isWhole) {
         var batch = new Batch();
         records.ifPresent(page -> {
             var posts = new TreeMap<Long, Post>();
@@ -131,12 +131,12 @@ public final class Backfill {
         missing.arrived(number, isWhole);
     }
 
-    private PieceId idOf(int page) {
+    private PieceId idOf(long page) {
         return new PieceId(
                 PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), sizeOf(page));
     }
 
-    private int sizeOf(int page) {
-        return (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - (long) page * Post.PER_PAGE);
+    private int sizeOf(long page) {
+        return (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - page * Post.PER_PAGE);
     }
 }

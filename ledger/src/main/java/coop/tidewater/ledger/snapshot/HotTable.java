@@ -41,8 +41,8 @@ enum HotTable {
         return Stream.of(values()).filter(hot -> hot.kind == kind).findFirst().orElseThrow();
     }
 
-    static long firstKeyOf(int piece) {
-        return (long) piece * PIECE_RECORDS;
+    static long firstKeyOf(long piece) {
+        return piece * PIECE_RECORDS;
     }
 
     StateSummary.Extent extentIn(StateSummary summary) {
@@ -62,12 +62,12 @@ enum HotTable {
     }
 
     /** One chunk's worth of a piece's records. */
-    Run read(Store.View view, int piece, int offset) {
+    Run read(Store.View view, long piece, int offset) {
         return view.range(table, firstKeyOf(piece) + offset, firstKeyOf(piece + 1), Chunk.FULL_BYTES);
     }
 
     /** The leaves of a piece from that offset, as far as the view holds them without a gap. */
-    List<Hash> leaves(Store.View view, int piece, int offset) {
+    List<Hash> leaves(Store.View view, long piece, int offset) {
         var leaves = new ArrayList<Hash>();
         while (offset + leaves.size() < PIECE_RECORDS) {
             long firstKey = firstKeyOf(piece) + offset + leaves.size();

@@ -72,7 +72,7 @@ public final class Manifest {
         List<Hash> roots = rootsOf(hot);
         return hotPiece.number() >= firstPieceOf(hot)
                 && hotPiece.number() < roots.size()
-                && roots.get(hotPiece.number()).equals(hotPiece.root());
+                && roots.get((int) hotPiece.number()).equals(hotPiece.root());
     }
 
     /** Whether these are all the leaves of a piece that this manifest names. */

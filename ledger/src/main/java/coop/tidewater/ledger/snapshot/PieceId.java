@@ -4,6 +4,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 
 /**
  * Names a piece of a snapshot by its place and by the hash that it must have. So it can be checked by itself, and any
@@ -11,7 +12,10 @@ import coop.tidewater.protocol.wire.Encoder;
  *
  * @param offset how many of the piece's records to leave out, since they came in earlier {@linkplain Chunk chunks}
  */
-public record PieceId(Kind kind, int number, Hash root, int offset) {
+public record PieceId(Kind kind, long number, Hash root, int offset) {
+    /** So many pages last for three thousand years, and the records of so many pieces can be counted in a long. */
+    private static final long MAX_NUMBER = 1L << 40;
+
     public enum Kind {
         /** The roots of all the pieces of the hot state. Its own root is the block's state root. */
         MANIFEST,
@@ -27,7 +31,7 @@ public record PieceId(Kind kind, int number, Hash root, int offset) {
         POSTS
     }
 
-    public PieceId(Kind kind, int number, Hash root) {
+    public PieceId(Kind kind, long number, Hash root) {
         this(kind, number, root, 0);
     }
 
@@ -41,10 +45,13 @@ public record PieceId(Kind kind, int number, Hash root, int offset) {
 
     public static PieceId decode(Decoder in) {
         return new PieceId(
-                in.choice(Kind.values()),
-                in.varint(Integer.MAX_VALUE),
-                Hash.decode(in),
-                in.varint(HotTable.PIECE_RECORDS - 1));
+                in.choice(Kind.values()), decodeNumber(in), Hash.decode(in), in.varint(HotTable.PIECE_RECORDS - 1));
+    }
+
+    private static long decodeNumber(Decoder in) {
+        long number = in.varint();
+        MalformedException.require(number <= MAX_NUMBER, "no piece has so high a number");
+        return number;
     }
 
     public void encode(Encoder out) {

@@ -254,7 +254,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     List<StateProof.Leaf> prove(long number) {
         return certifiedBytes(number)
                 .map(record ->
-                        List.of(new StateProof.Leaf(record, tree.certified().path((int) number))))
+                        List.of(new StateProof.Leaf(record, tree.certified().path(number))))
                 .orElse(List.of());
     }
 }

@@ -31,22 +31,22 @@ public final class MissingPages {
     }
 
     /** Pages are counted from here, so that the sets are as long as what the node keeps, and not as the history. */
-    private final int firstPage;
+    private final long firstPage;
 
     private final BitSet missing = new BitSet();
     private final BitSet lackingRecords = new BitSet();
-    private final SequencedSet<Integer> soughtByReaders = new LinkedHashSet<>();
-    private final SequencedSet<Integer> awaitedByWriter = new LinkedHashSet<>();
+    private final SequencedSet<Long> soughtByReaders = new LinkedHashSet<>();
+    private final SequencedSet<Long> awaitedByWriter = new LinkedHashSet<>();
 
     /** Those whose bodies have gone missing since the last checkpoint. Until then a restart finds them again, as it replays the blocks. */
-    private final NavigableSet<Integer> unsaved = new TreeSet<>();
+    private final NavigableSet<Long> unsaved = new TreeSet<>();
 
-    MissingPages(Store store, int firstPage, long pageCount) {
+    MissingPages(Store store, long firstPage, long pageCount) {
         this.firstPage = firstPage;
         store.scan(Table.MISSING_PAGES, pages -> {
             for (int i = 0; i < pages.size(); i++) {
                 if (pages.key(i) >= firstPage && pages.key(i) < pageCount) {
-                    int bit = Math.toIntExact(pages.key(i)) - firstPage;
+                    int bit = bitOf(pages.key(i));
                     missing.set(bit);
                     lackingRecords.set(
                             bit, Decoder.whole(pages.value(i), in -> in.choice(Lack.values())) == Lack.RECORDS);
@@ -55,38 +55,38 @@ public final class MissingPages {
         });
     }
 
-    public synchronized int countFrom(int page) {
+    public synchronized int countFrom(long page) {
         return missing.isEmpty()
                 ? 0
                 : missing.get(Math.clamp(page - firstPage, 0, missing.length()), missing.length())
                         .cardinality();
     }
 
-    public synchronized boolean contains(int page) {
-        return page >= firstPage && missing.get(page - firstPage);
+    public synchronized boolean contains(long page) {
+        return page >= firstPage && missing.get(bitOf(page));
     }
 
-    public synchronized boolean lacksRecords(int page) {
-        return page >= firstPage && lackingRecords.get(page - firstPage);
+    public synchronized boolean lacksRecords(long page) {
+        return page >= firstPage && lackingRecords.get(bitOf(page));
     }
 
     /** The newest missing page at or below this one, or -1. */
-    public synchronized int atOrBelow(int page) {
-        int bit = page < firstPage ? -1 : missing.previousSetBit(page - firstPage);
+    public synchronized long atOrBelow(long page) {
+        int bit = page < firstPage ? -1 : missing.previousSetBit((int) Math.min(page - firstPage, missing.length()));
         return bit < 0 ? -1 : firstPage + bit;
     }
 
-    synchronized void lacksBodiesOf(int page) {
-        missing.set(page - firstPage);
+    synchronized void lacksBodiesOf(long page) {
+        missing.set(bitOf(page));
         unsaved.add(page);
     }
 
     /** What arrived must already be readable from the disk. */
-    public synchronized void arrived(int page, boolean isWhole) {
-        lackingRecords.clear(page - firstPage);
+    public synchronized void arrived(long page, boolean isWhole) {
+        lackingRecords.clear(bitOf(page));
         awaitedByWriter.remove(page);
         if (isWhole) {
-            missing.clear(page - firstPage);
+            missing.clear(bitOf(page));
             soughtByReaders.remove(page);
             unsaved.remove(page);
         }
@@ -100,35 +100,35 @@ public final class MissingPages {
     }
 
     /** The page that a reader most recently went without, which is forgotten here. */
-    public synchronized Optional<Integer> takeSought() {
+    public synchronized Optional<Long> takeSought() {
         return soughtByReaders.isEmpty() ? Optional.empty() : Optional.of(soughtByReaders.removeLast());
     }
 
     /** The pages that the next block has been waiting for since the last call. */
-    public synchronized List<Integer> takeAwaited() {
-        List<Integer> pages = List.copyOf(awaitedByWriter);
+    public synchronized List<Long> takeAwaited() {
+        List<Long> pages = List.copyOf(awaitedByWriter);
         awaitedByWriter.clear();
         return pages;
     }
 
     /** Moves the page to the front. */
     synchronized NotHeldException missedBy(long readOfPost) {
-        note(soughtByReaders, pageOf(readOfPost));
+        note(soughtByReaders, PostPage.numberOf(readOfPost));
         return new NotHeldException("post " + readOfPost);
     }
 
-    synchronized void requireRecordsOf(int page) {
+    synchronized void requireRecordsOf(long page) {
         if (lacksRecords(page)) {
             note(awaitedByWriter, page);
             throw new NotHeldException("posts that the next block needs");
         }
     }
 
-    private static int pageOf(long post) {
-        return Math.toIntExact(PostPage.numberOf(post));
+    private int bitOf(long page) {
+        return Math.toIntExact(page - firstPage);
     }
 
-    private static void note(SequencedSet<Integer> notes, int page) {
+    private static void note(SequencedSet<Long> notes, long page) {
         notes.addLast(page);
         if (notes.size() > MAX_PAGES_SOUGHT) {
             notes.removeFirst();

@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param path from there to the root of all posts
  */
 record PageLookup(
-        int page,
+        long page,
         Holding holding,
         boolean isVolumes,
         Hash root,
@@ -30,6 +30,6 @@ record PageLookup(
     }
 
     long firstPost() {
-        return (long) page * Post.PER_PAGE;
+        return page * Post.PER_PAGE;
     }
 }

@@ -66,7 +66,7 @@ public final class PostArray implements Records.Posts {
         Run volumeRoots = requireDense(Run.joining(volumes), 0);
         pageTree.beginWith(VOLUME_LEVEL, Nodes.of(volumeRoots));
         this.droppedVolumeRoots = certifiedTree().subtreeRoots(VOLUME_LEVEL);
-        int firstRoot = certifiedTree().size();
+        long firstRoot = certifiedTree().size();
         store.scan(
                 Table.POST_PAGE_ROOTS,
                 roots -> pageTree.load(Nodes.of(
@@ -76,8 +76,7 @@ public final class PostArray implements Records.Posts {
                 store.get(Table.FIRST_KEPT_PAGE, 0)
                         .map(page -> Decoder.whole(page, Decoder::varint))
                         .orElse(0L));
-        this.missing = new MissingPages(
-                store, Math.toIntExact(firstKeptPage), certifiedTree().size());
+        this.missing = new MissingPages(store, firstKeptPage, certifiedTree().size());
     }
 
     private static Run requireDense(Run hashes, long firstKey) {
@@ -104,7 +103,7 @@ public final class PostArray implements Records.Posts {
 
     @Override
     public Hash subtreeRoot(int levels, long index) {
-        return pageTree.applied().node(levels - Post.PAGE_LEVELS, Math.toIntExact(index));
+        return pageTree.applied().node(levels - Post.PAGE_LEVELS, index);
     }
 
     @Override
@@ -126,7 +125,7 @@ public final class PostArray implements Records.Posts {
      */
     void requireOpenPage() {
         if (count % PostPage.POSTS > 0) {
-            missing.requireRecordsOf(Math.toIntExact(PostPage.numberOf(count)));
+            missing.requireRecordsOf(PostPage.numberOf(count));
         }
     }
 
@@ -181,7 +180,7 @@ public final class PostArray implements Records.Posts {
         }
         for (long post : changes.bodiless) {
             // A block that is replayed from this node's own disk has its bodies there.
-            int page = (int) PostPage.numberOf(post);
+            long page = PostPage.numberOf(post);
             if (missing.contains(page) || disk.get(Table.POST_BODIES, post).isEmpty()) {
                 missing.lacksBodiesOf(page);
             }
@@ -246,7 +245,7 @@ public final class PostArray implements Records.Posts {
     }
 
     /** Takes what memory holds of a certified page and its proof. */
-    PageLookup lookUp(int page, Erasures erasures, long releasedPages) {
+    PageLookup lookUp(long page, Erasures erasures, long releasedPages) {
         DenseTree tree = certifiedTree();
         int level = page / Post.PAGES_PER_VOLUME < droppedVolumeRoots.size() ? VOLUME_LEVEL : 0;
         PageLookup.Holding holding;
@@ -263,7 +262,7 @@ public final class PostArray implements Records.Posts {
                 level > 0,
                 tree.node(level, page >> level),
                 tree.pathFrom(level, page),
-                Optional.ofNullable(unsavedPages.get((long) page)),
+                Optional.ofNullable(unsavedPages.get(page)),
                 erasures);
     }
 }

@@ -43,8 +43,8 @@ public final class RecordCells {
 
     /** Only for speed. Numbers that have no record are passed over. */
     void prefetch(int count, IntToLongFunction numbers) {
-        var held = new int[size == 0 ? 0 : count];
-        Arrays.setAll(held, i -> (int) Math.min(numbers.applyAsLong(i), size - 1));
+        var held = new long[size == 0 ? 0 : count];
+        Arrays.setAll(held, i -> Math.min(numbers.applyAsLong(i), size - 1));
         cells.prefetch(held);
     }
 

@@ -36,7 +36,10 @@ public record FoundingFiles(Path folder) {
 
     /** Many threads may write at once, if their runs do not overlap. */
     public void write(Run run) {
-        Path file = folder.resolve("%s%016x.sst".formatted(prefixOf(run.table()), run.key(0)));
+        write(run, folder.resolve("%s%016x.sst".formatted(prefixOf(run.table()), run.key(0))));
+    }
+
+    static void write(Run run, Path file) {
         try (var environment = new EnvOptions();
                 var options = new Options()
                         .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -79,7 +82,7 @@ public record FoundingFiles(Path folder) {
         }
     }
 
-    private List<Path> of(Table table) {
+    List<Path> of(Table table) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file -> file.getFileName().toString().startsWith(prefixOf(table)))
                     .sorted()

@@ -24,14 +24,14 @@ public final class Cells {
     }
 
     /** Makes room for this many cells in all. */
-    public void reserve(int count) {
-        int firstBytes = Math.min(count, CELLS_PER_CHUNK) * widthBytes;
+    public void reserve(long count) {
+        int firstBytes = (int) Math.min(count, CELLS_PER_CHUNK) * widthBytes;
         if (forgottenChunks == 0 && chunks[0].length < firstBytes) {
             chunks[0] = Arrays.copyOf(
                     chunks[0], Math.clamp(2L * chunks[0].length, firstBytes, CELLS_PER_CHUNK * widthBytes));
         }
         int held = chunks.length;
-        int needed = Math.ceilDiv(count, CELLS_PER_CHUNK);
+        int needed = Math.toIntExact(Math.ceilDiv(count, CELLS_PER_CHUNK));
         if (held < needed) {
             chunks = Arrays.copyOf(chunks, needed);
             for (int chunk = held; chunk < needed; chunk++) {
@@ -41,9 +41,9 @@ public final class Cells {
     }
 
     /** The cells below this one will not be used again, and need no room. */
-    void forgetBelow(int cell) {
+    void forgetBelow(long cell) {
         int before = forgottenChunks;
-        forgottenChunks = Math.max(before, cell >>> CHUNK_BITS);
+        forgottenChunks = Math.max(before, Math.toIntExact(cell >>> CHUNK_BITS));
         Arrays.fill(chunks, Math.min(before, chunks.length), Math.min(forgottenChunks, chunks.length), FORGOTTEN);
     }
 
@@ -51,20 +51,20 @@ public final class Cells {
      * Pulls these cells into the processor's cache. In a loop that does nothing else, many misses are
      * under way at once; met one by one between hashes, they cost more than the hashes do.
      */
-    public void prefetch(int[] cells) {
+    public void prefetch(long[] cells) {
         int sum = 0;
-        for (int cell : cells) {
+        for (long cell : cells) {
             sum += chunk(cell)[offset(cell)] + chunk(cell)[offset(cell) + widthBytes - 1];
         }
         prefetched = sum;
     }
 
     /** The array that holds this cell. */
-    public byte[] chunk(int cell) {
-        return chunks[cell >>> CHUNK_BITS];
+    public byte[] chunk(long cell) {
+        return chunks[(int) (cell >>> CHUNK_BITS)];
     }
 
-    public int offset(int cell) {
-        return (cell & (CELLS_PER_CHUNK - 1)) * widthBytes;
+    public int offset(long cell) {
+        return (int) (cell & (CELLS_PER_CHUNK - 1)) * widthBytes;
     }
 }

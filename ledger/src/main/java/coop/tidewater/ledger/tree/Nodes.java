@@ -9,11 +9,11 @@ import java.util.List;
 
 /** Some nodes of one level of a tree: their indexes, ascending, and their hashes, end to end. */
 public final class Nodes {
-    final int[] indexes;
+    final long[] indexes;
     final byte[] hashes;
-    private final int[] parentIndexes;
+    private final long[] parentIndexes;
 
-    Nodes(int[] indexes) {
+    Nodes(long[] indexes) {
         this.indexes = indexes;
         this.parentIndexes = parentsOf(indexes);
         this.hashes = new byte[indexes.length * Hash.BYTES];
@@ -38,8 +38,9 @@ public final class Nodes {
 
     /** Parts of one level, given from left to right, as one. */
     public static Nodes joining(List<Nodes> parts) {
-        var whole = new Nodes(
-                parts.stream().flatMapToInt(part -> Arrays.stream(part.indexes)).toArray());
+        var whole = new Nodes(parts.stream()
+                .flatMapToLong(part -> Arrays.stream(part.indexes))
+                .toArray());
         var hashes = ByteBuffer.wrap(whole.hashes);
         parts.forEach(part -> hashes.put(part.hashes));
         return whole;
@@ -60,20 +61,20 @@ public final class Nodes {
         return branches;
     }
 
-    private static int[] keysOf(Run run) {
-        var keys = new int[run.size()];
-        Arrays.setAll(keys, i -> Math.toIntExact(run.key(i)));
+    private static long[] keysOf(Run run) {
+        var keys = new long[run.size()];
+        Arrays.setAll(keys, run::key);
         return keys;
     }
 
-    int[] parentIndexes() {
+    long[] parentIndexes() {
         return parentIndexes;
     }
 
-    private static int[] parentsOf(int[] indexes) {
-        var parents = new int[indexes.length];
+    private static long[] parentsOf(long[] indexes) {
+        var parents = new long[indexes.length];
         int count = 0;
-        for (int index : indexes) {
+        for (long index : indexes) {
             if (count == 0 || parents[count - 1] != index / 2) {
                 parents[count++] = index / 2;
             }

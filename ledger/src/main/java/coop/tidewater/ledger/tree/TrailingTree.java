@@ -31,7 +31,7 @@ public final class TrailingTree {
     }
 
     /** See {@link DenseTree#forgetInside}. */
-    public void forgetInside(int level, int subtrees) {
+    public void forgetInside(int level, long subtrees) {
         applied.forgetInside(level, subtrees);
         certified.forgetInside(level, subtrees);
     }

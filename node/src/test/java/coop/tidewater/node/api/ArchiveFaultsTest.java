@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive whose store fails, or which lies. */
 class ArchiveFaultsTest extends WithAnArchive {
@@ -72,9 +71,6 @@ class ArchiveFaultsTest extends WithAnArchive {
 
     /** A lying node carries a member's post and one forged item in the same event. */
     @Test
-    @ExpectedToFail(
-            value = "storage-21: the evidence against a forger holds its event's texts",
-            withExceptions = AssertionError.class)
     void noBlockHoldsATextOnceItIsErased() throws IOException {
         start(new ScriptedNode());
         String text = "a text that its author will want gone";

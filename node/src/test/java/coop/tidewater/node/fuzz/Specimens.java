@@ -192,7 +192,9 @@ final class Specimens {
 
     static List<Evidence> evidence() {
         Event event = events().getFirst();
-        return List.of(new Evidence.Fork(fork()), new Evidence.Forgery(event.signedHeader(), event.payload()));
+        return List.of(
+                new Evidence.Fork(fork()),
+                new Evidence.Forgery(event.signedHeader(), event.payload().excerpt(0)));
     }
 
     static Stream<byte[]> blockBodies() {

@@ -74,7 +74,7 @@ class SpoiledEvidenceTest {
 
         var unsigned = new SignedHeader(forgery.signedHeader().header(), Signature.of(new byte[Signature.BYTES]));
         byte[] spoiled = new BlockBody(
-                        List.of(new Evidence.Forgery(unsigned, nonsense)),
+                        List.of(new Evidence.Forgery(unsigned, nonsense.excerpt(0))),
                         List.of(),
                         BlockBody.of(whole).ruling())
                 .bytes();

@@ -9,7 +9,7 @@ import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Excerpt;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
@@ -75,9 +75,9 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
     }
 
     private static Evidence unsigned(Evidence lie) {
-        return lie instanceof Evidence.Forgery(SignedHeader event, Payload payload)
+        return lie instanceof Evidence.Forgery(SignedHeader event, Excerpt excerpt)
                 ? new Evidence.Forgery(
-                        new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), payload)
+                        new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), excerpt)
                 : lie;
     }
 

@@ -1,6 +1,9 @@
 package coop.tidewater.protocol.event;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -18,7 +21,34 @@ public final class Payload {
     private Payload(byte[] bytes, int count) {
         this.bytes = bytes;
         this.count = count;
-        this.hash = Hash.of(bytes);
+        this.hash = treeOver(bytes).root();
+    }
+
+    /**
+     * Each item is a leaf, so that evidence can show one without the rest, whose texts may be erased one day. An item that is shorter than
+     * a signature is a forgery itself. All after it are one leaf, or a few bytes could cost any number of hashes.
+     */
+    private static MerkleTree treeOver(byte[] bytes) {
+        var leaves = new ArrayList<Hash>();
+        boolean isSound = true;
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            int start = in.position();
+            int length = isSound ? in.varint(bytes.length) : in.remaining();
+            in.skip(length);
+            leaves.add(Merkle.leafHash(bytes, start, in.position() - start));
+            isSound = length >= Signature.BYTES;
+        }
+        return MerkleTree.of(leaves);
+    }
+
+    /** @param index of the first forged item, or of one before it */
+    public Excerpt excerpt(int index) {
+        MerkleTree tree = treeOver(bytes);
+        var in = new Decoder(bytes);
+        for (int before = 0; before < index; before++) {
+            in.skip(in.varint(Item.MAX_BYTES));
+        }
+        return new Excerpt(index, tree.size(), tree.path(index), Item.decode(in));
     }
 
     public static Payload of(List<Item> items) {

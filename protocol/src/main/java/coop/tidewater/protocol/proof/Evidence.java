@@ -1,8 +1,8 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Excerpt;
 import coop.tidewater.protocol.event.ForkProof;
-import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -27,7 +27,7 @@ public sealed interface Evidence {
         int kind = in.octet();
         return switch (kind) {
             case 1 -> new Fork(ForkProof.decode(in));
-            case 2 -> new Forgery(SignedHeader.decode(in), Payload.decode(in));
+            case 2 -> new Forgery(SignedHeader.decode(in), Excerpt.decode(in));
             default -> throw new MalformedException("there is no evidence of kind " + kind);
         };
     }
@@ -55,7 +55,7 @@ public sealed interface Evidence {
     }
 
     /** An event that holds a {@linkplain CheckedItem.Forged forged} item. */
-    record Forgery(SignedHeader event, Payload payload) implements Evidence {
+    record Forgery(SignedHeader event, Excerpt excerpt) implements Evidence {
         @Override
         public long epoch() {
             return event.header().epoch();
@@ -70,16 +70,15 @@ public sealed interface Evidence {
         public boolean holds(Hash network, Roster roster) {
             return epoch() == roster.epoch()
                     && creator() < roster.size()
-                    && event.header().payloadHash().equals(payload.hash())
+                    && excerpt.isOf(event.header().payloadHash())
                     && event.isSignedBy(roster.seat(creator()).nodeKey(), network)
-                    && payload.items().stream()
-                            .anyMatch(item -> CheckedItem.of(item, network, roster) instanceof CheckedItem.Forged);
+                    && CheckedItem.of(excerpt.item(), network, roster) instanceof CheckedItem.Forged;
         }
 
         @Override
         public void encode(Encoder out) {
             event.encode(out.octet(2));
-            payload.encode(out);
+            excerpt.encode(out);
         }
     }
 }
