@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.lines.SkippedLines;
 import coop.tidewater.ledger.snapshot.Arrears.Gap;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -32,8 +31,6 @@ final class SkippedBlocks {
     /** Apart from that of the newest blocks, which these would push out, and which is saved only with checkpoints. */
     private final ReceiptIndex index;
 
-    private final SkippedLines lines;
-
     /** By a gap's last height, the first that it still lacks. */
     private final NavigableMap<Long, Long> gaps = new ConcurrentSkipListMap<>();
 
@@ -52,7 +49,6 @@ final class SkippedBlocks {
     SkippedBlocks(Genesis genesis, Storage vault, long checkpointHeight) {
         this.vault = vault;
         this.roster = genesis.roster();
-        this.lines = new SkippedLines(vault.disk(), vault.lines());
         vault.store().scan(Table.SKIPPED_BLOCKS, saved -> {
             for (int i = 0; i < saved.size(); i++) {
                 gaps.put(saved.key(i), Decoder.whole(saved.value(i), Decoder::varint));
@@ -86,9 +82,6 @@ final class SkippedBlocks {
             long last = gap.getKey();
             long first = Math.max(gap.getValue(), releasedHeight + 1);
             while (first <= last && isHeld(first)) {
-                if (first == lines.nextHeight()) {
-                    vault.history().block(first).ifPresent(lines::write);
-                }
                 first++;
             }
             early.headSet(Math.min(first, last + 1)).clear();
@@ -165,9 +158,8 @@ final class SkippedBlocks {
                 || unsavedBytes >= Cadence.STANDARD.bytesPerCheckpoint();
     }
 
-    /** Writes reach the disk in order, so a gap is never shorter there than the blocks, their index and their lines allow. */
+    /** Writes reach the disk in order, so a gap is never shorter there than the blocks and their index allow. */
     private void save(long first, long last) {
-        lines.save();
         var batch = new Batch();
         batch.add(
                 first > last

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -44,7 +43,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One ledger is restored from another, by hand, in a history that posts and erases all the time. */
 class SnapshotTest {
@@ -146,7 +144,7 @@ class SnapshotTest {
         }
     }
 
-    /** The second gap goes on from the chains on the disk, and begins with blocks whose lines the ledger has already. */
+    /** The second gap begins with a block whose lines the ledger has already. */
     @Test
     void theLinesOfTwoGapsInARowAreWholeWheneverPowerIsLost() {
         advance(donor, 60);
@@ -166,6 +164,7 @@ class SnapshotTest {
             ledger.keepSkipped(block);
             ledger.arrears();
         }
+        writeLines(ledger, donor);
 
         assertThat(ledger.arrears().isNone()).isTrue();
         for (MemoryStore moment : moments) {
@@ -174,9 +173,6 @@ class SnapshotTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "history-1: the chains of its own checkpoint go with the old state",
-            withExceptions = NoSuchElementException.class)
     void aLedgerThatFellBehindHasEveryLineOnceItHasWhatItSkipped() {
         advance(donor, history.blocks());
         MemoryStore store = history.town.founded.copy();
@@ -193,9 +189,20 @@ class SnapshotTest {
     /** Gives the ledger of the last start. */
     private Ledger filledIn(Ledger first, MemoryStore store, Random random) {
         Ledger ledger = first;
-        for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
-            long height = Math.min(gap.get().lastHeight(), gap.get().firstHeight() + random.nextInt(4));
-            ledger.keepSkipped(donor.blocks(height, 1).getFirst());
+        for (Arrears owed;
+                (owed = ledger.arrears()).gap().isPresent() || owed.lines().isPresent(); ) {
+            if (owed.gap().isPresent()) {
+                Arrears.Gap gap = owed.gap().get();
+                long height = Math.min(gap.lastHeight(), gap.firstHeight() + random.nextInt(4));
+                ledger.keepSkipped(donor.blocks(height, 1).getFirst());
+            } else {
+                Arrears.Unlined due = owed.lines().get();
+                long from = Math.max(due.firstHeight(), due.lastHeight() - random.nextInt(4));
+                while (donor.blocks(from, 1).getFirst().header().actionCount() == 0) {
+                    from++;
+                }
+                writeLines(ledger, donor, from, due.lastHeight());
+            }
             if (random.nextInt(40) == 0) {
                 store.losePower(random.nextInt(store.unsyncedWrites() + 1));
                 ledger = open(store);
@@ -205,9 +212,6 @@ class SnapshotTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "history-1: nothing tells where the accounts' lines had got to at the released height",
-            withExceptions = NoSuchElementException.class)
     void aNewDiskHasTheLinesAboveWhatIsReleased() {
         var town = new Town();
         Ledger source = Ledger.open(town.genesis, town.founded.copy(), Runnable::run, new Cadence(1, 1, 1, 1));
@@ -224,9 +228,112 @@ class SnapshotTest {
         }
         source.blocks(ledger.arrears().gap().get().firstHeight(), Long.MAX_VALUE)
                 .forEach(ledger::keepSkipped);
+        assertThat(ledger.arrears().isNone()).isFalse();
+        writeLines(ledger, source);
 
         assertThat(ledger.arrears().isNone()).isTrue();
         assertThat(ledger.lines().volumeAt(paid).orElseThrow().positionOf(0, 1)).hasValue(paid);
+    }
+
+    private static void writeLines(Ledger ledger, Ledger source) {
+        for (Optional<Arrears.Unlined> due; (due = ledger.arrears().lines()).isPresent(); ) {
+            writeLines(ledger, source, due.get().firstHeight(), due.get().lastHeight());
+        }
+    }
+
+    private static void writeLines(Ledger ledger, Ledger source, long first, long last) {
+        assertThat(ledger.keepChains(
+                        first, last, source.chainsBefore(first, last).orElseThrow()))
+                .isEqualTo(Delivery.KEPT);
+    }
+
+    @Test
+    void noChainsButTheTrueOnesGiveLines() {
+        advance(donor, 30);
+        Ledger ledger = open(history.town.founded.copy());
+        advance(ledger, 12);
+        restoreHotState(ledger);
+        donor.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        Arrears.Unlined due = ledger.arrears().lines().orElseThrow();
+        long first = due.firstHeight();
+        long last = due.lastHeight();
+        byte[] genuine = donor.chainsBefore(first, last).orElseThrow();
+
+        assertThat(first).as("its own lines are not written again").isGreaterThan(12);
+        for (int i = 0; i < genuine.length; i++) {
+            byte[] changed = genuine.clone();
+            changed[i] ^= (byte) (1 << i % Byte.SIZE);
+            assertThat(ledger.keepChains(first, last, changed)).isEqualTo(Delivery.FORGED);
+            assertThat(ledger.keepChains(first, last, Arrays.copyOf(genuine, i)))
+                    .isEqualTo(Delivery.FORGED);
+        }
+        assertThat(ledger.keepChains(first, last, donor.chainsBefore(last, last).orElseThrow()))
+                .isEqualTo(Delivery.FORGED);
+        assertThat(ledger.chainsBefore(first, last)).isEmpty();
+
+        assertThat(ledger.keepChains(first, last, genuine)).isEqualTo(Delivery.KEPT);
+        assertThat(ledger.keepChains(first, last, genuine)).isEqualTo(Delivery.SURPLUS);
+        assertThat(ledger.arrears().lines()).isEmpty();
+        assertThat(ledger.chainsBefore(first, last)).contains(genuine);
+    }
+
+    /** The ledger is half way through one gap's lines when it takes another snapshot, and later gives them all to a third. */
+    @Test
+    void aSnapshotMayComeWhileLinesAreWrittenAndTheyCanBePassedOn() {
+        advance(donor, 60);
+        var store = new MemoryStore();
+        Ledger ledger = open(store);
+        restoreHotState(ledger);
+        donor.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        writeLines(ledger, donor, 30, ledger.arrears().lines().orElseThrow().lastHeight());
+        advance(donor, history.blocks());
+        restoreHotState(ledger);
+        fetchAll(ledger);
+        advance(ledger, history.blocks());
+        ledger.sync();
+        Ledger second = filledIn(ledger, store, new Random(0));
+        NaiveTwinTest.checkLines(history, second);
+
+        Ledger third = open(new MemoryStore());
+        restoreHotState(third);
+        fetchAll(third);
+        advance(third, history.blocks());
+        second.blocks(1, Long.MAX_VALUE).forEach(third::keepSkipped);
+        writeLines(third, second);
+        NaiveTwinTest.checkLines(history, third);
+    }
+
+    @Test
+    void linesThatNoPeerHasHoldUpNoBlockAndAreOwedOnlyUntilTheyAreReleased() {
+        var town = new Town();
+        Ledger source = Ledger.open(town.genesis, town.founded.copy(), Runnable::run, new Cadence(1, 1, 1, 1));
+        town.perform(source, 0, new Operation.Transfer(1, 1));
+        Ledger ledger = Ledger.open(town.genesis, new MemoryStore());
+        ledger.restore(source.snapshots().getFirst(), List.of());
+        for (PieceId id; (id = nextWanted(ledger)) != null; ) {
+            ledger.take(id, source.piece(id).orElseThrow());
+        }
+        source.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+
+        assertThat(ledger.arrears().isNone()).isFalse();
+        assertThat(ledger.isFillingIn()).isFalse();
+        assertThat(ledger.blockAt(1)).isPresent();
+
+        town.vote(ledger, new Change.ReleaseHistory());
+        assertThat(ledger.arrears().isNone()).isTrue();
+    }
+
+    @Test
+    void aPeerIsNotMadeToReadMoreThanOneStretch() {
+        var town = new Town();
+        Ledger source = Ledger.open(town.genesis, town.founded.copy());
+        town.perform(source, 0, new Operation.Transfer(1, 1));
+        IntStream.range(0, 1024).forEach(_ -> town.order(source));
+
+        assertThat(source.chainsBefore(1, 1024)).isPresent();
+        assertThat(source.chainsBefore(1, 1025)).isEmpty();
+        assertThat(source.chainsBefore(0, Long.MAX_VALUE)).isEmpty();
+        assertThat(source.chainsBefore(2, 1)).isEmpty();
     }
 
     @Test

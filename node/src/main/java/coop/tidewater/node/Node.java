@@ -45,7 +45,7 @@ import java.util.concurrent.Executor;
  *   peers -- Mesh ---------+                +-- LogWriter      the event log
  *                          +-- ReplicaLoop -+-- SignaturePool  the actions' signatures
  *   clients -- ApiServer --+                +-- Applier        the ledger, whose receipts go to the ApiServer
- *                                           +-- the donor      blocks and snapshots, for peers that are behind
+ *                                           +-- the donors     blocks, snapshots and chains, for peers that are behind
  * </pre>
  */
 public final class Node implements AutoCloseable {
@@ -157,6 +157,7 @@ public final class Node implements AutoCloseable {
                 addresses,
                 ledger,
                 threads.start("donor"),
+                threads.start("donor-of-chains"),
                 log,
                 signatures,
                 applier,

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -69,6 +70,12 @@ public final class Restorer {
     public void keepSkipped(Block block) {
         ledger.keepSkipped(block);
         reportShortfall();
+    }
+
+    public void keepChains(int peer, Message.AskChains request, byte[] chains) {
+        Delivery delivery = ledger.keepChains(request.firstHeight(), request.lastHeight(), chains);
+        reportShortfall(); // First, or the replica would ask for the same again.
+        replica.accept(core -> core.checkedChains(peer, delivery));
     }
 
     private void runHeldBack() {

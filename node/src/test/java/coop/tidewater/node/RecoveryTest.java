@@ -145,17 +145,22 @@ class RecoveryTest {
         payFor(Segment.BLOCKS);
         var getsOldPages = new AtomicBoolean();
         var getsOldBlocks = new AtomicBoolean();
+        var getsChains = new AtomicBoolean();
         startInProcess(3, altering("send", arguments -> {
             boolean isForOldPage = arguments[1] instanceof Message.AskPiece(PieceId id)
                     && id.kind() == PieceId.Kind.POSTS
                     && id.number() == 0;
             if ((isForOldPage && !getsOldPages.get())
-                    || (arguments[1] instanceof Message.AskSkipped && !getsOldBlocks.get())) {
+                    || (arguments[1] instanceof Message.AskSkipped && !getsOldBlocks.get())
+                    || (arguments[1] instanceof Message.AskChains && !getsChains.get())) {
                 arguments[1] = new Message.Echo(0);
             }
         }));
 
-        for (var lack : List.of(Map.entry("older posts", getsOldPages), Map.entry("older blocks", getsOldBlocks))) {
+        for (var lack : List.of(
+                Map.entry("older posts", getsOldPages),
+                Map.entry("older blocks", getsOldBlocks),
+                Map.entry("lines", getsChains))) {
             await(() -> inProcess.status().isServing()
                     && inProcess.status().reason().contains(lack.getKey()));
             payThrough(3);

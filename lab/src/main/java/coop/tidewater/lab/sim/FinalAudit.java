@@ -88,6 +88,9 @@ final class FinalAudit {
                 monitor.broken(Promise.P1, "a node has lost or changed block " + height);
             }
         }
+        if (!kept.hasEveryLine()) {
+            monitor.broken(Promise.P1, "a node lacks lines of statements that are not released");
+        }
     }
 
     /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
+import coop.tidewater.lab.sim.store.StandInLines;
 import java.util.function.Consumer;
 
 /** Takes the time that the ledger's one writer takes. It works in the order asked, but certificates go first. */
@@ -61,6 +62,12 @@ final class LedgerThread {
     /** It is parsed, hashed and stored, but not run. */
     void keepSkipped(long positions, Runnable then) {
         run(positions * 2 * Costs.ACTION_PARSING, storing(positions, then));
+    }
+
+    /** For each chain a line is made and hashed, and a record is looked up. */
+    void keepChains(int bytes, Runnable then) {
+        long chains = bytes / StandInLines.CHAIN_BYTES;
+        run(costs.applying(chains), storing(chains, then));
     }
 
     private Runnable storing(long actions, Runnable then) {

@@ -27,7 +27,9 @@ record LyingSyncServer(RandomGenerator random) implements Middleman {
     }
 
     private Message falsify(Message.Slice slice) {
-        if (slice.request() instanceof Message.AskPiece || !Answers.isWhole(slice)) {
+        if (slice.request() instanceof Message.AskPiece
+                || slice.request() instanceof Message.AskChains
+                || !Answers.isWhole(slice)) {
             return Answers.withBytes(slice, alter(slice.bytes()));
         }
         return switch (slice.request()) {

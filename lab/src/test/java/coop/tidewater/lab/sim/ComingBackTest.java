@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -238,7 +239,7 @@ class ComingBackTest {
         }
     }
 
-    /** The final audit finds any block or post that an honest node lacks. */
+    /** The final audit finds any block, line or post that an honest node lacks. */
     @Test
     void everyDiskIsReplacedInTurnWhileAPeerForgesWhatItServes() {
         script.during(1, 36, new SimFault.LyingSyncServers(List.of(0)));
@@ -250,14 +251,45 @@ class ComingBackTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Counters.Mark.SKIPPED_BLOCKS_FETCHED)).isPositive();
+        assertThat(result.counts().of(Counters.Mark.STRETCHES_LINED)).isPositive();
+    }
+
+    /** As if each peer lacked another of the blocks. And the first answer for a single one is false. */
+    @Test
+    void linesThatNoPeerGivesTogetherAreFetchedBlockByBlock() {
+        var hasLied = new AtomicBoolean();
+        var peers = new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (!(message instanceof Message.Slice slice && slice.request() instanceof Message.AskChains asked)) {
+                    links.pass(peer, message);
+                } else if (asked.firstHeight() < asked.lastHeight()) {
+                    links.pass(peer, Answers.withBytes(slice, new byte[0]));
+                } else {
+                    links.pass(peer, hasLied.getAndSet(true) ? slice : Answers.withBytes(slice, new byte[1]));
+                }
+            }
+        };
+        Result result = new Script(4, seedWithASnapshotOfEveryBlock())
+                .during(3, 4, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.EMPTY))
+                .during(3, 30, new SimFault.Lie(List.of(0, 1, 2), "withholding", _ -> peers))
+                .run(30);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Counters.Mark.CHAINS_FORGED)).isOne();
+        assertThat(result.counts().of(Counters.Mark.STRETCHES_LINED)).isGreaterThan(1);
+    }
+
+    private static long seedWithASnapshotOfEveryBlock() {
+        return LongStream.iterate(1, next -> next + 1)
+                .filter(any -> InitialState.retentionOf(any).blocksPerCheckpoint() == 1)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
     void aSnapshotThatThePeersHaveDroppedIsReplacedByANewerOne() {
-        long seed = LongStream.iterate(1, next -> next + 1)
-                .filter(any -> InitialState.retentionOf(any).blocksPerCheckpoint() == 1)
-                .findFirst()
-                .orElseThrow();
+        long seed = seedWithASnapshotOfEveryBlock();
         var withholder = new Middleman() {
             @Override
             public void outgoing(int peer, Message message, Channel links) {

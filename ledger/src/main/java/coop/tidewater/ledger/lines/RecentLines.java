@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
@@ -14,12 +15,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
 /**
  * The lines that a node keeps, of all accounts: a volume on the disk for each checkpoint, and one in memory for each block
  * since. The ledger's writer only hands blocks over; they are merged and saved on the disk's thread. Any thread may read.
  *
- * <p>A snapshot leaves a gap, which {@link SkippedLines} fills if it can.
+ * <p>A snapshot leaves a gap, which is filled a {@link LineStretch} at a time.
  */
 public final class RecentLines implements LineSource {
     /** A volume's directory has the first of these keys, and its sheets the others. */
@@ -45,7 +47,8 @@ public final class RecentLines implements LineSource {
     private final NavigableMap<Long, Saved> saved = new ConcurrentSkipListMap<>();
 
     private final NavigableMap<Long, Unsaved> unsaved = new ConcurrentSkipListMap<>();
-    private final OpenVolume newest = new OpenVolume();
+    /** The writer's: consecutive blocks that are to be saved as one volume. */
+    private List<Unsaved> open = new ArrayList<>();
     /** The disk thread's. */
     private long savedBytes;
 
@@ -62,54 +65,70 @@ public final class RecentLines implements LineSource {
 
     /** To be called before readers see the block. */
     public void add(BlockHeader block, SortedGroups lines) {
-        newest.add(block, lines);
+        if (block.actionCount() == 0) {
+            return;
+        }
+        if (!open.isEmpty() && open.getLast().block.position() + 1 != block.firstPosition()) {
+            closeVolume();
+        }
+        open.add(new Unsaved(block, lines));
+        unsaved.put(block.position(), open.getLast());
     }
 
     /** To be called before a checkpoint is submitted, since a start makes again only the lines after the last. */
     public void closeVolume() {
-        newest.close();
-    }
-
-    /** The writer's: consecutive blocks that are to be saved as one volume. Their lines can be read meanwhile. */
-    final class OpenVolume {
-        private List<Unsaved> open = new ArrayList<>();
-
-        void add(BlockHeader block, SortedGroups lines) {
-            if (block.actionCount() == 0) {
-                return;
-            }
-            if (!open.isEmpty() && open.getLast().block.position() + 1 != block.firstPosition()) {
-                close();
-            }
-            open.add(new Unsaved(block, lines));
-            unsaved.put(block.position(), open.getLast());
-        }
-
-        void close() {
-            List<Unsaved> blocks = open;
-            if (!blocks.isEmpty()) {
-                open = new ArrayList<>();
-                disk.then(_ -> save(blocks));
-            }
+        List<Unsaved> blocks = open;
+        if (!blocks.isEmpty()) {
+            open = new ArrayList<>();
+            disk.then(_ -> save(blocks));
         }
     }
 
     private void save(List<Unsaved> blocks) {
-        long after = blocks.getFirst().block.firstPosition() - 1;
         BlockHeader last = blocks.getLast().block;
         if (!saved.containsKey(last.position())) {
-            var writer = new SheetWriter();
-            GroupMerge.merge(blocks.stream().map(Unsaved::lines).toList(), 0, writer);
-            SheetWriter.Written written = writer.finish();
-            var volume = new Saved(after, last.height(), writer.sizeBytes());
-            var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);
-            long key = last.height() * KEYS_PER_VOLUME;
-            run.add(key, SheetDirectory.encode(written.entries()));
-            written.sheets().forEach(sheet -> run.add(key + run.size(), sheet));
-            store.write(List.of(run.build(), Run.of(Table.LINE_VOLUMES, last.position(), volume::encode)));
+            var runs = new ArrayList<Run>();
+            long after = blocks.getFirst().block.firstPosition() - 1;
+            Saved volume =
+                    merge(after, last, blocks.stream().map(Unsaved::lines).toList(), runs::add);
+            store.write(runs);
             note(volume, last.position());
         }
         blocks.forEach(each -> unsaved.remove(each.block.position(), each));
+    }
+
+    /** Saves lines that it has none of, in one write with that batch. */
+    public void submitWith(Batch batch, LineStretch.Written skipped) {
+        BlockHeader last = skipped.lastBlock();
+        Saved volume = merge(skipped.afterPosition(), last, skipped.lines(), batch::add);
+        disk.submit(batch);
+        disk.then(_ -> note(volume, last.position()));
+    }
+
+    private static Saved merge(long after, BlockHeader last, List<SortedGroups> lines, Consumer<Run> toSave) {
+        var writer = new SheetWriter();
+        GroupMerge.merge(lines, 0, writer);
+        SheetWriter.Written written = writer.finish();
+        var volume = new Saved(after, last.height(), writer.sizeBytes());
+        var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);
+        long key = last.height() * KEYS_PER_VOLUME;
+        run.add(key, SheetDirectory.encode(written.entries()));
+        written.sheets().forEach(sheet -> run.add(key + run.size(), sheet));
+        toSave.accept(run.build());
+        toSave.accept(Run.of(Table.LINE_VOLUMES, last.position(), volume::encode));
+        return volume;
+    }
+
+    /** The height up to which it has saved all lines after that block. */
+    public long heightReachedFrom(BlockHeader block) {
+        long height = block.height();
+        long position = block.position();
+        for (Map.Entry<Long, Saved> volume;
+                (volume = saved.higherEntry(position)) != null && volume.getValue().after <= position; ) {
+            position = volume.getKey();
+            height = volume.getValue().height;
+        }
+        return height;
     }
 
     /** Drops the oldest volumes while they are over the limit, but none that reaches above this height. */

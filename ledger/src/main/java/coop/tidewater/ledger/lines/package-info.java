@@ -4,7 +4,7 @@
  * <pre>
  * Making    BlockLines turns a block into LineGroups, and extends the accounts' chains
  * Sorting   a SheetWriter packs groups into Sheets under a SheetDirectory; both are SortedGroups, which GroupMerge merges
- * A node    RecentLines, a LineSource; SkippedLines gives it those of the blocks that a snapshot skipped
+ * A node    RecentLines, a LineSource; those that a snapshot skipped come a LineStretch at a time
  * Archives  LineArchive writes the volumes, with a LineCatalogue, VolumeObjects, a ChainTable and Bridges;
  *           ArchivedLines, a LineSource, reads them, and LineAudit checks them
  * </pre>

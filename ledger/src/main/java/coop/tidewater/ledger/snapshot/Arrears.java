@@ -3,10 +3,10 @@ package coop.tidewater.ledger.snapshot;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Optional;
 
-/** What a ledger lacks of the blocks and posts that are not released. Only the nodes keep those, so each must have its copy. */
-public record Arrears(Optional<Gap> gap, boolean lacksPosts) {
+/** What a ledger lacks of the blocks, lines and posts that are not released. Only the nodes keep those, so each must have its copy. */
+public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksPosts) {
     /** Of a ledger that has no state, or is about to take another. */
-    public static final Arrears UNKNOWN = new Arrears(Optional.empty(), true);
+    public static final Arrears UNKNOWN = new Arrears(Optional.empty(), Optional.empty(), true);
 
     /**
      * The oldest blocks that a snapshot took the ledger past, and that it has yet to fetch.
@@ -16,7 +16,20 @@ public record Arrears(Optional<Gap> gap, boolean lacksPosts) {
      */
     public record Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft) {}
 
+    /**
+     * The newest few blocks that the ledger has fetched, and whose lines it cannot write until it is told where the accounts' chains stood
+     * before them. It names these only once it lacks no block.
+     *
+     * @param blocksLeft here and before these
+     */
+    public record Unlined(long firstHeight, long lastHeight, long blocksLeft) {
+        /** Whether those are all of these blocks, or the last of them. */
+        public boolean endsWith(long first, long last) {
+            return firstHeight <= first && last == lastHeight;
+        }
+    }
+
     public boolean isNone() {
-        return gap.isEmpty() && !lacksPosts;
+        return gap.isEmpty() && lines.isEmpty() && !lacksPosts;
     }
 }

@@ -20,6 +20,9 @@ public interface Donor {
 
     Optional<byte[]> piece(PieceId id);
 
+    /** Where the accounts that have lines in {@linkplain Arrears.Unlined these blocks} had got to before them. Empty if it lacks those. */
+    Optional<byte[]> chainsBefore(long firstHeight, long lastHeight);
+
     /** The newest governance record with its proof, which says where the nodes are now. */
     default Optional<Answer> provedGovernance() {
         return Optional.empty();

@@ -33,6 +33,9 @@ public interface Restorable {
     /** Saves a block of a {@linkplain Arrears#gap gap}. The caller has checked its certificate and its body. */
     void keepSkipped(Block block);
 
+    /** Checks a peer's {@linkplain Donor#chainsBefore chains}, and saves the {@linkplain Arrears#lines lines} that follow from them. */
+    Delivery keepChains(long firstHeight, long lastHeight, byte[] chains);
+
     /** The newest certified block, and the roster after it. */
     Applied head();
 }

@@ -11,6 +11,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
@@ -39,12 +40,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a vote to release, an archive leaves out only what is lost, and all the rest is as good as ever. */
 class ReleaseVoteTest extends WithAnArchive {
@@ -345,9 +344,6 @@ class ReleaseVoteTest extends WithAnArchive {
 
     /** Every block since the vote can be had, here from a seed. But the only node that had their lines has been replaced. */
     @Test
-    @ExpectedToFail(
-            value = "archive-1: nothing tells where the accounts' lines had got to at the vote",
-            withExceptions = CompletionException.class)
     void theFirstArchiveMayComeAfterAVoteAndNewDisks() throws IOException {
         start(ScriptedNode.keepingLittle());
         pay();
@@ -379,9 +375,6 @@ class ReleaseVoteTest extends WithAnArchive {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "history-2: nothing tells where a dormant account's lines had got to at the vote",
-            withExceptions = CompletionException.class)
     void anArchiveWithAGapGoesOnAfterNewDisksThoughADormantAccountIsPaid() throws IOException {
         archivePastAGap();
         payTo(2);
@@ -417,16 +410,13 @@ class ReleaseVoteTest extends WithAnArchive {
 
     private void assertThatTheArchiveGoesOnAfterNewDisks() throws IOException {
         passTo(4 * SEGMENT);
-        ScriptedNode restored = onANewDisk();
-        long first = restored.ledger.arrears().gap().orElseThrow().firstHeight();
-        node.ledger.blocks(first, Long.MAX_VALUE).forEach(restored.ledger::keepSkipped);
-        assertThat(restored.ledger.arrears().isNone()).isTrue();
-        client = clientOf(restored);
+        client = clientOf(onANewDisk());
 
         assertThat(caughtUp().held().height()).isEqualTo(4 * SEGMENT);
         assertThat(audit().linesHeight()).isEqualTo(4 * SEGMENT);
     }
 
+    /** It is back. */
     private ScriptedNode onANewDisk() throws IOException {
         ScriptedNode restored = closedAfterwards(ScriptedNode.keepingLittle());
         restored.ledger.restore(node.ledger.snapshots().getFirst(), List.of());
@@ -437,6 +427,15 @@ class ReleaseVoteTest extends WithAnArchive {
                     .forEach(
                             id -> restored.ledger.take(id, node.ledger.piece(id).orElseThrow()));
         }
+        long first = restored.ledger.arrears().gap().orElseThrow().firstHeight();
+        node.ledger.blocks(first, Long.MAX_VALUE).forEach(restored.ledger::keepSkipped);
+        for (Optional<Arrears.Unlined> due; (due = restored.ledger.arrears().lines()).isPresent(); ) {
+            long from = due.get().firstHeight();
+            long to = due.get().lastHeight();
+            restored.ledger.keepChains(
+                    from, to, node.ledger.chainsBefore(from, to).orElseThrow());
+        }
+        assertThat(restored.ledger.arrears().isNone()).isTrue();
         return restored;
     }
 

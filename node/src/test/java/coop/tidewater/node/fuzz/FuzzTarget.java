@@ -128,7 +128,7 @@ enum FuzzTarget {
                 case Message.AskOffer _ -> Decoder.whole(slice.bytes(), Message.Offer::decode);
                 case Message.AskEpochs _ -> Decoder.whole(slice.bytes(), Message.AskEpochs::decodeAnswer);
                 case Message.AskAddresses _ -> canonical(slice.bytes(), Answer::decode, Answer::encode);
-                case Message.AskPiece _ -> {}
+                case Message.AskPiece _, Message.AskChains _ -> {}
             }
         }
     }

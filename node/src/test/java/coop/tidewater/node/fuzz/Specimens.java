@@ -137,6 +137,7 @@ final class Specimens {
                         answerTo(new Message.AskOffer()),
                         new Message.AskAddresses(),
                         new Message.AskSkipped(1),
+                        new Message.AskChains(1, 1),
                         new Message.AskEpochs(0),
                         new Message.Slice(
                                 new Message.AskEpochs(0),

@@ -46,6 +46,8 @@ public final class Counters {
         SHARES_SPOILED,
         BLOCKS_FETCHED,
         SKIPPED_BLOCKS_FETCHED,
+        STRETCHES_LINED,
+        CHAINS_FORGED,
         BLOCKS_REJECTED,
         CERTIFICATES_FETCHED,
         SNAPSHOTS_BEGUN,

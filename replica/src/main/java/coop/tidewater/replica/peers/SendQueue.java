@@ -27,7 +27,8 @@ public final class SendQueue {
         BLOCKS,
         CHUNKS,
         PAGES,
-        SKIPPED_BLOCKS
+        SKIPPED_BLOCKS,
+        CHAINS
     }
 
     private record Waiting(int peer, Message message) {}

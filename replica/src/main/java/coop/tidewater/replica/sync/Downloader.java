@@ -77,6 +77,7 @@ public final class Downloader {
         return switch (request) {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
             case Message.AskSkipped block -> peer -> peer.height() >= block.height();
+            case Message.AskChains chains -> peer -> peer.height() >= chains.lastHeight();
             case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
             case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _ -> _ -> true;
         };

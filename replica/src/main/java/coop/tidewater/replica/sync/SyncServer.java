@@ -60,10 +60,12 @@ public final class SyncServer {
 
     /** A page of posts may take seconds. A peer whose blocks or snapshot waited behind one would only fall further behind. */
     static Lane laneOf(Message.Request request) {
-        if (request instanceof Message.AskPiece(PieceId id)) {
-            return id.kind() == PieceId.Kind.POSTS ? Lane.PAGES : Lane.CHUNKS;
-        }
-        return request instanceof Message.AskSkipped ? Lane.SKIPPED_BLOCKS : Lane.BLOCKS;
+        return switch (request) {
+            case Message.AskPiece(PieceId id) -> id.kind() == PieceId.Kind.POSTS ? Lane.PAGES : Lane.CHUNKS;
+            case Message.AskSkipped _ -> Lane.SKIPPED_BLOCKS;
+            case Message.AskChains _ -> Lane.CHAINS;
+            default -> Lane.BLOCKS;
+        };
     }
 
     private Line lineOf(Message.Request request) {

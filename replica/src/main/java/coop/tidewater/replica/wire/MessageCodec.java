@@ -39,6 +39,7 @@ final class MessageCodec {
     private static final int ASK_PIECE = 24;
     private static final int ASK_SKIPPED = 25;
     private static final int SLICE = 26;
+    private static final int ASK_CHAINS = 27;
     private static final int ASK_ANCESTORS = 32;
     private static final int ANCESTORS = 33;
     private static final int ASK_HELD = 34;
@@ -106,6 +107,8 @@ final class MessageCodec {
             case Message.AskBlock ask ->
                 out.octet(ASK_BLOCK).varint(ask.height()).flag(ask.withBody());
             case Message.AskSkipped ask -> out.octet(ASK_SKIPPED).varint(ask.height());
+            case Message.AskChains ask ->
+                out.octet(ASK_CHAINS).varint(ask.firstHeight()).varint(ask.lastHeight());
             case Message.AskAddresses _ -> out.octet(ASK_ADDRESSES);
             case Message.AskOffer _ -> out.octet(ASK_OFFER);
             case Message.AskEpochs ask -> out.octet(ASK_EPOCHS).varint(ask.fromEpoch());
@@ -157,6 +160,7 @@ final class MessageCodec {
         return switch (kind) {
             case ASK_BLOCK -> new Message.AskBlock(in.varint(), in.flag());
             case ASK_SKIPPED -> new Message.AskSkipped(in.varint());
+            case ASK_CHAINS -> new Message.AskChains(in.varint(), in.varint());
             case ASK_ADDRESSES -> new Message.AskAddresses();
             case ASK_OFFER -> new Message.AskOffer();
             case ASK_EPOCHS -> new Message.AskEpochs(in.varint());

@@ -50,6 +50,9 @@ public interface NodeLedger extends Donor, Restorable {
     /** Reads all that a snapshot may have left out or the node dropped, and throws if any of it is missing or wrong. */
     void readEveryPost(ArchiveSource archives);
 
+    /** Whether it has every line of the blocks that are not released, on the accounts' certified chains. */
+    boolean hasEveryLine();
+
     /** Tells whether it has left anything to the archives. */
     default void countDropped(ObjLongConsumer<String> counts) {}
 

@@ -26,7 +26,10 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -139,6 +142,36 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
+    public boolean hasEveryLine() {
+        long firstPosition = ledger.blocks(releasedHeight() + 1, 1).stream()
+                .mapToLong(block -> block.header().firstPosition())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        for (long account = 0; ; account++) {
+            var query = new Query.OfAccount(account);
+            Optional<Account> record = ledger.read(query).open(query);
+            if (record.isEmpty() || !hasLines(account, record.get().lines(), firstPosition)) {
+                return record.isEmpty();
+            }
+        }
+    }
+
+    private boolean hasLines(long account, LineChain end, long firstPosition) {
+        for (LineChain chain = end; chain.position() >= firstPosition; ) {
+            long position = chain.position();
+            Optional<LinePage> page = ledger.lines()
+                    .volumeAt(position)
+                    .flatMap(volume -> volume.reaching(account, position))
+                    .map(group -> group.page().through(position));
+            if (page.isEmpty() || !page.get().walk(_ -> {}).equals(chain)) {
+                return false;
+            }
+            chain = page.get().before();
+        }
+        return true;
+    }
+
+    @Override
     public boolean losePower() {
         int unsynced = store.unsyncedWrites();
         store.losePower(random.nextInt(unsynced + 1));
@@ -231,6 +264,16 @@ public final class RealLedger implements NodeLedger {
     @Override
     public void keepSkipped(Block block) {
         ledger.keepSkipped(block);
+    }
+
+    @Override
+    public Delivery keepChains(long firstHeight, long lastHeight, byte[] chains) {
+        return ledger.keepChains(firstHeight, lastHeight, chains);
+    }
+
+    @Override
+    public Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
+        return ledger.chainsBefore(firstHeight, lastHeight);
     }
 
     @Override

@@ -127,6 +127,8 @@ public final class StandInHistory {
     private final class Copy implements NodeLedger {
         private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
         private final StandInSnapshots snapshots = new StandInSnapshots();
+        private final StandInLines lines =
+                new StandInLines(height -> headerAt(height).actionCount());
         private BlockHeader applied = genesis.header();
 
         /** It has every block up to here. */
@@ -233,6 +235,7 @@ public final class StandInHistory {
             Delivery delivery = snapshots.take(id, bytes);
             if (target.isPresent() && hasState()) {
                 applied = target.get().header();
+                lines.skip(certified().height() + 1, applied.height());
                 certified.put(applied.height(), target.get());
             }
             return delivery;
@@ -245,7 +248,11 @@ public final class StandInHistory {
 
         @Override
         public Arrears arrears() {
-            return hasState() ? new Arrears(firstGap(), snapshots.lacksAny()) : Arrears.UNKNOWN;
+            if (!hasState()) {
+                return Arrears.UNKNOWN;
+            }
+            Optional<Arrears.Gap> gap = firstGap();
+            return new Arrears(gap, gap.isEmpty() ? lines.next() : Optional.empty(), snapshots.lacksAny());
         }
 
         private Optional<Arrears.Gap> firstGap() {
@@ -274,6 +281,21 @@ public final class StandInHistory {
         }
 
         @Override
+        public Delivery keepChains(long firstHeight, long lastHeight, byte[] chains) {
+            return lines.keep(firstHeight, lastHeight, chains);
+        }
+
+        @Override
+        public Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
+            return lastHeight <= certified().height() ? lines.chainsBefore(firstHeight, lastHeight) : Optional.empty();
+        }
+
+        @Override
+        public boolean hasEveryLine() {
+            return lines.next().isEmpty();
+        }
+
+        @Override
         public Applied head() {
             return new Applied(certified(), rosterAfter(certified()));
         }
@@ -288,6 +310,7 @@ public final class StandInHistory {
             var copy = new Copy();
             copy.certified.putAll(certified);
             copy.snapshots.copyShelfOf(snapshots);
+            copy.lines.copy(lines);
             return copy;
         }
 
