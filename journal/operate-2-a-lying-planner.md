@@ -15,7 +15,7 @@ nobody signs a block before all have. An offer that is left out is read all the 
 | A nonce in the folder | The liar puts the old one back. The salt that counts is the signer's own, in its data folder |
 | Any number of endorsements for one offer | Two nodes could endorse two plans in opposite orders, and sign different ones |
 | Passing over left-out offers for a restart that the node has endorsed before | It was built, and the test's drill broke it: a node that went down after the drill endorsed a stale plan |
-| Locks and numbered rounds, as in Tendermint | It would also survive going without a node that has signed, for yet another step. The manual has a signer plan instead |
+| Locks and numbered rounds, as in Tendermint | Not at first, since it is yet another step. Locks came with [rescue-3](rescue-3-going-without-a-signer.md) |
 
 **The test.** `RescuePlansTest`: a plan that leaves out an offer, with its certificates or only its events, and one that names the offer and lacks what is in it. Its commands did not exist before; the same attack with the old ones failed on seven processes.
 

@@ -4,15 +4,20 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
+import coop.tidewater.node.Recovery;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
@@ -28,7 +33,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -69,7 +73,8 @@ class RescuePlansTest {
         var coops = new RescuePlansTest(folder);
         new DemoNetwork(new Wallet(folder.resolve("net")), Duration.ZERO).found(Terminal.freePorts(ALL.length));
         coops.whileRunning(List.of(PAY), ALL);
-        // A drill, which stops short of signing.
+        copy(folder.resolve("net"), folder.resolve("sound"));
+        // A drill, which stops short of locking.
         coops.each("offer", ALL);
         coops.plan(BEST);
         coops.each("endorse", ALL);
@@ -129,7 +134,7 @@ class RescuePlansTest {
 
         each("endorse", BUT_THE_BEST);
         assertThat(fails("endorse", BEST)).contains("would lose block");
-        assertThat(fails("sign", STALE)).contains("[2] have not endorsed");
+        assertThat(fails("lock", STALE)).contains("[2] have not endorsed");
         assertNobodySigns();
     }
 
@@ -139,7 +144,7 @@ class RescuePlansTest {
         each("offer", ALL);
         plan(BEST);
         var earlier = new Decoder(Files.readAllBytes(shared("plan")));
-        Stream.of("endorse", "sign", "finish", "offer").forEach(step -> each(step, ALL));
+        Stream.of("endorse", "lock", "sign", "finish", "offer").forEach(step -> each(step, ALL));
         plan(BEST);
         var present = new Decoder(Files.readAllBytes(shared("plan")));
         present.bytes(Integer.MAX_VALUE);
@@ -166,7 +171,7 @@ class RescuePlansTest {
         copy(folder.resolve("net"), folder.resolve("before"));
         each("offer", ALL);
         plan(BEST);
-        Stream.of("endorse", "sign", "finish").forEach(step -> each(step, ALL));
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
         String told = lastWord(succeeds("offer", BEST));
 
         Folders.delete(folder.resolve("rescue"));
@@ -181,6 +186,7 @@ class RescuePlansTest {
         epoch = told;
         for (int id : List.of(STALE, EMPTIED)) {
             assertThat(fails("endorse", id)).contains("but epoch 1 has begun");
+            assertThat(fails("lock", id)).contains("nothing was locked");
             assertThat(fails("sign", id)).contains("nothing was signed");
         }
     }
@@ -194,7 +200,7 @@ class RescuePlansTest {
         Files.copy(folder.resolve("drill/2.endorsed"), shared("2.endorsed"));
 
         assertThat(fails("endorse", BEST)).contains("not made from a new offer");
-        assertThat(fails("sign", STALE)).contains("[2] have not endorsed");
+        assertThat(fails("lock", STALE)).contains("[2] have not endorsed");
         assertNobodySigns();
     }
 
@@ -211,13 +217,13 @@ class RescuePlansTest {
     }
 
     @Test
-    void aPlanIsReplacedAtNoCostUntilSomebodySignsAndNobodyGoesBackToIt() throws IOException {
+    void aPlanIsReplacedAtNoCostUntilSomebodyLocksAndNobodyGoesBackToIt() throws IOException {
         endorseAPlanWithoutTheBest();
         String first = plan;
         copy(folder.resolve("rescue"), folder.resolve("first"));
 
         each("offer", BEST);
-        assertThat(fails("sign", STALE)).contains("would lose block");
+        assertThat(fails("lock", STALE)).contains("would lose block");
         without = "";
         plan(BEST);
         assertThat(fails("endorse", STALE)).contains("not made from a new offer");
@@ -235,6 +241,7 @@ class RescuePlansTest {
 
         copy(folder.resolve("second"), folder.resolve("rescue"));
         plan = second;
+        each("lock", ALL);
         each("sign", HONEST);
         each("finish", ALL);
     }
@@ -243,13 +250,15 @@ class RescuePlansTest {
     @Test
     void onceOneHasSignedNoOtherRestartIsSignedAndThatOneStillCanBe() throws IOException {
         endorseAPlanWithoutTheBest();
+        each("lock", BUT_THE_BEST);
         each("sign", STALE, LIAR);
         Folders.delete(folder.resolve("rescue"));
 
         each("offer", ALL);
         without = "";
         plan(BEST);
-        each("endorse", EMPTIED, BEST);
+        each("endorse", BEST);
+        assertThat(fails("endorse", EMPTIED)).contains("is locked on another restart");
         assertThat(fails("endorse", STALE)).contains("has signed another restart");
         assertNobodySigns();
 
@@ -259,6 +268,7 @@ class RescuePlansTest {
         assertThat(fails("endorse", EMPTIED)).contains("would lose block");
         Files.delete(shared("2.offer"));
         each("endorse", BUT_THE_BEST);
+        each("lock", BUT_THE_BEST);
         each("sign", BUT_THE_BEST);
         each("finish", BUT_THE_BEST);
         assertThat(fails("finish", BEST)).contains("which the restart has lost");
@@ -266,29 +276,176 @@ class RescuePlansTest {
 
     /** The liar endorses both plans and signs neither, so it takes all three honest nodes to certify a restart. */
     @Test
-    @ExpectedToFail(
-            value = "rescue-3: going without a node that has signed splits the signatures",
-            withExceptions = SplitSignatures.class)
     void honestNodesSignOneRestartEvenIfTheFirstSignerIsLeftOut() throws IOException {
         endorseAPlanWithoutTheBest();
+        each("lock", STALE, EMPTIED);
+        assertThat(fails("sign", STALE)).contains("[3] have not locked");
+        each("lock", LIAR);
         each("sign", STALE);
-        Folders.delete(folder.resolve("rescue"));
+        Files.delete(node(LIAR).data().resolve("rescue-lock"));
 
-        each("offer", EMPTIED, BEST, LIAR);
-        without = "0";
-        assertThat(plan(BEST)).doesNotContain("the same one again");
-        List.of(EMPTIED, BEST, LIAR).forEach(id -> terminal.run("net", line("endorse", id)));
-        if (terminal.run("net", line("sign", BEST)).exitCode() == 0) {
-            each("offer", HONEST);
-            without = "3";
-            plan(BEST);
-            assertThat(fails("endorse", STALE)).contains("has signed another restart");
-            throw new SplitSignatures();
+        planWithoutTheStaleNode();
+        each("endorse", BEST, LIAR);
+        assertThat(fails("endorse", EMPTIED)).contains("is locked on another restart");
+        assertThat(fails("lock", BEST)).contains("[1] have not endorsed");
+        assertThat(fails("sign", BEST)).contains("nothing was signed");
+
+        giveUpTheBestDiskAndRestartBy(EMPTIED);
+    }
+
+    /** Nobody has signed, but the stale node cannot know that, and has only the emptied one's word for the order of the two plans. */
+    @Test
+    void ofTwoRestartsThatAreLockedTheLaterIsSigned() throws IOException {
+        endorseAPlanWithoutTheBest();
+        each("lock", STALE);
+        planWithoutTheStaleNode();
+        each("endorse", EMPTIED, BEST, LIAR);
+        each("lock", BEST);
+
+        Folders.delete(folder.resolve("rescue"));
+        each("offer", HONEST);
+        without = "3";
+        assertThat(plan(BEST)).contains("the same one again");
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, HONEST));
+        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+    }
+
+    /** The emptied node has locked, and the one honest state that leads to that restart has been shown the best disk's blocks. */
+    @Test
+    void aPlanThatComesToNothingMovesNoLedger() throws IOException {
+        endorseAPlanWithoutTheBest();
+        each("lock", EMPTIED);
+        each("offer", HONEST);
+        without = "3";
+        plan(STALE);
+        each("endorse", STALE, BEST);
+        assertThat(fails("endorse", EMPTIED)).contains("is locked on another restart");
+
+        giveUpTheBestDiskAndRestartBy(EMPTIED);
+    }
+
+    @Test
+    void aLateDiskIsSavedWhileMoreThanCanBeLyingHaveNotLocked() throws IOException {
+        endorseAPlanWithoutTheBest();
+        each("lock", STALE);
+        each("offer", ALL);
+        without = "";
+        plan(BEST);
+        each("endorse", EMPTIED, BEST);
+        assertThat(fails("endorse", STALE)).contains("is locked on another restart");
+        each("endorse", LIAR, STALE);
+        Stream.of("lock", "sign", "finish").forEach(step -> each(step, ALL));
+    }
+
+    /** Or a liar could choose which of two locks gives way. */
+    @Test
+    void aPlanIsDatedBetweenTheOfferAndTheEndorsement() throws IOException {
+        long before = System.currentTimeMillis();
+        each("offer", ALL);
+        plan(BEST);
+        byte[] whole = Files.readAllBytes(shared("plan"));
+        byte[] undated = Arrays.copyOf(whole, whole.length - Encoder.varintBytes(before));
+
+        propose(new Encoder().raw(undated).varint(before).toBytes());
+        assertThat(fails("endorse", STALE)).contains("this node offered at");
+        propose(new Encoder().raw(undated).varint(Long.MAX_VALUE).toBytes());
+        assertThat(fails("endorse", STALE)).contains("still to come");
+    }
+
+    /** No ledger has the block that gives node 0 new keys, and node 3 is gone. So either roster needs node 0, each with other keys. */
+    @Test
+    void aChangeOfRosterInTheLastBlocksIsCertifiedFirstAndTheNewRosterRescuedThen() throws IOException {
+        Folders.delete(folder.resolve("net"));
+        copy(folder.resolve("sound"), folder.resolve("net"));
+        NodeKeys next = NodeKeys.generate();
+        Seat old = NodeConfig.read(node(0).configFile()).readGenesis().roster().seat(0);
+        var seat =
+                new Seat(0, next.nodeKey().publicKey(), next.blockKey().publicKey(), old.operatorKey(), old.address());
+        HexFile.write(
+                folder.resolve("descriptor"),
+                "",
+                new Candidate(seat, next.blockKey().provePossession())::encode);
+        whileRunning(
+                List.of(
+                        "roster replace @descriptor --as operator0",
+                        "roster approve 0 --as operator1",
+                        "roster approve 0 --as operator2",
+                        PAY),
+                ALL);
+        for (int id : HONEST) {
+            Path before = new NetworkFolder(folder.resolve("sound")).node(id).data();
+            lendLedger(before, id);
+            // A log is trimmed only once its ledger has gone on.
+            copy(before.resolve("events"), node(id).data().resolve("events"));
+        }
+
+        without = "3";
+        assertThat(rescueBy(HONEST)).contains("begin again");
+        Files.delete(node(0).keyFile());
+        next.write(node(0).keyFile());
+        Folders.delete(folder.resolve("rescue"));
+        assertThat(rescueBy(HONEST)).contains("Start the node.");
+        whileRunning(List.of(PAY), HONEST);
+    }
+
+    @Test
+    void eventsThatDecideMoreThanACertifiedRestartKeepNobodyFromTheNextRescue() throws IOException {
+        lendLedger(node(STALE).data(), BEST);
+        endorseAPlanWithoutTheBest();
+        Stream.of("lock", "sign").forEach(step -> each(step, BUT_THE_BEST));
+        each("finish", STALE);
+
+        each("offer", ALL);
+        without = "";
+        assertThat(plan(LIAR)).contains("ends epoch 1");
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
+    }
+
+    /** If the restart comes to nothing, the next epoch may turn out to have begun long ago, and the node to have signed in it. */
+    @Test
+    void anEmptiedNodeCountsAsNewOnlyOnceTheRestartIsCertified() throws IOException {
+        endorseAPlanWithoutTheBest();
+        Stream.of("lock", "sign").forEach(step -> each(step, BUT_THE_BEST));
+        assertThat(takesItsDiskForOriginal(EMPTIED)).isFalse();
+
+        each("finish", EMPTIED);
+        assertThat(takesItsDiskForOriginal(EMPTIED)).isTrue();
+    }
+
+    private boolean takesItsDiskForOriginal(int id) throws IOException {
+        Hash network = NodeConfig.read(node(id).configFile()).readGenesis().hash();
+        try (DataFolder data = DataFolder.open(node(id).data(), network, id)) {
+            Recovery recovery = Recovery.of(data, node(id).lastSigned(), network, false);
+            recovery.disk().close();
+            return recovery.diskIsOriginal();
         }
     }
 
-    private static final class SplitSignatures extends AssertionError {
-        private static final long serialVersionUID = 1;
+    /** Returns what the first was told at the end. */
+    private String rescueBy(int... ids) {
+        each("offer", ids);
+        plan(ids[0]);
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ids));
+        return succeeds("finish", ids[0]);
+    }
+
+    private void planWithoutTheStaleNode() throws IOException {
+        Folders.delete(folder.resolve("rescue"));
+        each("offer", EMPTIED, BEST, LIAR);
+        without = "0";
+        assertThat(plan(BEST)).doesNotContain("the same one again");
+    }
+
+    /** What only that disk holds is lost, but the honest nodes go on by themselves. */
+    private void giveUpTheBestDiskAndRestartBy(int locked) throws IOException {
+        Folders.delete(folder.resolve("rescue"));
+        Folders.delete(node(BEST).data());
+        lendLedger(node(STALE).data(), BEST);
+        each("offer", HONEST);
+        without = "3";
+        assertThat(plan(locked)).contains("the same one again");
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, HONEST));
+        whileRunning(List.of(PAY), HONEST);
     }
 
     @Test
@@ -298,10 +455,12 @@ class RescuePlansTest {
         each("offer", ALL);
         plan(BEST);
         each("endorse", ALL);
-        assertThat(fails("sign", BEST)).contains("fewer than 2 nodes have a current state");
+        assertThat(fails("lock", BEST)).contains("fewer than 2 nodes have a current state");
+        assertNobodySigns();
 
         lendLedger(node(BEST).data(), STALE);
         each("endorse", STALE);
+        each("lock", ALL);
         each("sign", HONEST);
     }
 
@@ -331,6 +490,7 @@ class RescuePlansTest {
         assertThat(plan(STALE)).containsPattern("saves [1-9]");
         each("offer", LIAR);
         each("endorse", HONEST);
+        each("lock", HONEST);
         each("sign", HONEST);
 
         for (int id : List.of(STALE, BEST, LIAR, BEST)) {
@@ -346,6 +506,7 @@ class RescuePlansTest {
         without = "3";
         plan(STALE);
         each("endorse", HONEST);
+        each("lock", HONEST);
         each("sign", HONEST);
         each("finish", HONEST);
 
@@ -384,6 +545,7 @@ class RescuePlansTest {
 
     private void assertNobodySigns() {
         for (int id : HONEST) {
+            assertThat(fails("lock", id)).contains("nothing was locked");
             assertThat(fails("sign", id)).contains("nothing was signed");
         }
     }
@@ -419,7 +581,7 @@ class RescuePlansTest {
 
     private String line(String step, int id) {
         return "rescue " + step + " " + node(id).configFile() + " @rescue"
-                + (step.matches("endorse|sign|finish") ? " --plan " + plan : "")
+                + (step.matches("endorse|lock|sign|finish") ? " --plan " + plan : "")
                 + (step.equals("endorse") ? " --epoch " + epoch : "")
                 + (step.matches("plan|endorse") && !without.isEmpty() ? " --without " + without : "");
     }

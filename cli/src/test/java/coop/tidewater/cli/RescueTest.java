@@ -65,6 +65,9 @@ class RescueTest {
         assertThat(coops.fails(0, step("endorse", 0).replace(plan, Hash.ZERO.toString())))
                 .contains("another hash");
         each("endorse", ALL);
+        assertThat(coops.fails(0, step("lock", 0).replace(plan, Hash.ZERO.toString())))
+                .contains("another hash");
+        each("lock", ALL);
         assertThat(coops.fails(0, step("sign", 0).replace(plan, Hash.ZERO.toString())))
                 .contains("another hash");
         each("sign", SURVIVORS);
@@ -127,6 +130,7 @@ class RescueTest {
                         .toBytes());
         assertThat(plan()).containsPattern("saves [1-9]\\d* blocks");
         each("endorse", ALL);
+        each("lock", ALL);
         each("sign", ALL);
         each("finish", ALL);
         coops.start(ALL);

@@ -205,9 +205,30 @@ public final class DataFolder implements Closeable {
         return emptied;
     }
 
-    /** A place for an audit's own ledger, with nothing in it. */
+    /** A place for the ledger that an audit or a rescue works on, with nothing in it. */
     public Path clearScratch() throws IOException {
         return delete(folder.resolve("scratch"));
+    }
+
+    /** A copy of the ledger in that place. RocksDB never changes a table's file, so those are shared where they can be. */
+    public Path copyLedgerToScratch() throws IOException {
+        Path scratch = Files.createDirectories(clearScratch());
+        for (Path file : filesIn(ledger())) {
+            Path twin = scratch.resolve(file.getFileName());
+            if (!file.toString().endsWith(".sst") || !link(twin, file)) {
+                Files.copy(file, twin);
+            }
+        }
+        return scratch;
+    }
+
+    private static boolean link(Path link, Path file) {
+        try {
+            Files.createLink(link, file);
+            return true;
+        } catch (IOException | UnsupportedOperationException cannotLink) {
+            return false;
+        }
     }
 
     private static Path delete(Path flatFolder) throws IOException {
@@ -235,7 +256,7 @@ public final class DataFolder implements Closeable {
     /** What a rescue keeps between its steps. */
     public enum RescueFile {
         NOTES("rescue-notes"),
-        SIGNED_PLAN("rescue-plan");
+        LOCK("rescue-lock");
 
         private final String fileName;
 

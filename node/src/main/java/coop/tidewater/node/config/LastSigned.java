@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,9 @@ public final class LastSigned {
         }
     }
 
-    /** The restart that the key has signed last, and the epoch that it begins. */
-    private record Restart(long firstEpoch, Hash block) {
-        static final Restart NONE = new Restart(0, Hash.ZERO);
+    /** The first epoch that the key has not given up, and the block before it, once the key has signed that in a rescue. */
+    private record Restart(long firstEpoch, Optional<Hash> block) {
+        static final Restart NONE = new Restart(0, Optional.empty());
     }
 
     private final Path file;
@@ -71,7 +72,7 @@ public final class LastSigned {
         try {
             var in = new Decoder(bytes);
             var found = new Place(in.varint(), in.varint() - 1);
-            var restart = new Restart(in.varint(), Hash.decode(in));
+            var restart = new Restart(in.varint(), in.flag() ? Optional.of(Hash.decode(in)) : Optional.empty());
             if (Arrays.equals(bytes, record.encode(found, restart))) {
                 record.place = found;
                 record.restart = restart;
@@ -124,26 +125,43 @@ public final class LastSigned {
     }
 
     public boolean hasSignedRestart(Hash block) {
-        return restart.block.equals(block);
+        return restart.block.equals(Optional.of(block));
     }
 
-    /** To be called before the key signs a restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters. */
+    /** Whether the file says that the key has signed an event of that epoch, or of a later one. */
+    public boolean hasRunIn(long epoch) {
+        return place != null && place.epoch >= epoch;
+    }
+
+    /** To be called before the node locks that restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters. */
+    public void prepareRestartAt(long firstEpoch, Hash block) throws IOException {
+        requireMayRestartAt(firstEpoch, block);
+        if (restart.firstEpoch < firstEpoch) {
+            restart = new Restart(firstEpoch, Optional.empty());
+            write(Place.NOTHING);
+        }
+    }
+
+    /** To be called before the key signs a restart. */
     public void restartAt(long firstEpoch, Hash block) throws IOException {
         requireMayRestartAt(firstEpoch, block);
-        restart = new Restart(firstEpoch, block);
+        restart = new Restart(firstEpoch, Optional.of(block));
         write(Place.NOTHING);
     }
 
     /** @throws SetupException if it has signed in that epoch or a later one, or another restart */
     public void requireMayRestartAt(long firstEpoch, Hash block) {
-        var next = new Restart(firstEpoch, block);
         if (place != null && place.epoch >= firstEpoch) {
             throw new SetupException(
                     "this node has already run in epoch " + place.epoch + ", so that restart is out of date");
         }
-        if (restart.firstEpoch >= firstEpoch && !restart.equals(next)) {
+        if (restart.firstEpoch > firstEpoch) {
+            throw new SetupException("this node has given up epoch " + (restart.firstEpoch - 1)
+                    + " too, so that restart is out of date");
+        }
+        if (restart.firstEpoch == firstEpoch && restart.block.isPresent() && !hasSignedRestart(block)) {
             throw new SetupException(
-                    "this node has signed another restart, " + restart.block + ", and signs only once");
+                    "this node has signed another restart, and signs only once. Have it make the plan, which will be of that one");
         }
     }
 
@@ -162,7 +180,8 @@ public final class LastSigned {
 
     private byte[] encode(Place signed, Restart last) {
         var out = new Encoder(FILE_BYTES).varint(signed.epoch).varint(signed.packedSlot + 1);
-        last.block.encode(out.varint(last.firstEpoch));
+        out.varint(last.firstEpoch).flag(last.block.isPresent());
+        last.block.ifPresent(block -> block.encode(out));
         key.encode(out);
         Hash.of(out).encode(out);
         return Arrays.copyOf(out.toBytes(), FILE_BYTES);

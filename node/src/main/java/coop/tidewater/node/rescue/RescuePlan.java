@@ -16,10 +16,11 @@ import java.util.TreeMap;
 /**
  * What one node has found, and the blocks that follow from it.
  *
- * @param headers the last is the restart
+ * @param headers the last is the restart, or a decided block that ends the epoch by itself
  * @param offers by id, the digest of the offer of each node that takes part
+ * @param timeMillis when it was made, which ranks it among the plans of one rescue
  */
-record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, Hash> offers) {
+record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, Hash> offers, long timeMillis) {
     private static final String DOMAIN = "commons/rescue-plan/1";
 
     RescuePlan {
@@ -28,6 +29,11 @@ record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, 
 
     BlockHeader restart() {
         return headers.getLast();
+    }
+
+    /** False if the last block was decided. Its certificate may then have been made before, and the next epoch have run. */
+    boolean beginsAFreshEpoch(Remains own) {
+        return LastBlocks.isRestart(restart(), headers.size() > 1 ? headers.get(headers.size() - 2) : own.top());
     }
 
     /** What the operators agree on. It covers all of the plan. */
@@ -57,7 +63,7 @@ record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, 
         var offers = new TreeMap<Integer, Hash>();
         in.list(Integer.MAX_VALUE, from -> Map.entry(from.varint(Integer.MAX_VALUE), Hash.decode(from)))
                 .forEach(offer -> offers.put(offer.getKey(), offer.getValue()));
-        return new RescuePlan(remains, headers, offers);
+        return new RescuePlan(remains, headers, offers, in.varint());
     }
 
     void encode(Encoder out) {
@@ -65,6 +71,7 @@ record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, 
                 .list(headers, BlockHeader::encode)
                 .list(
                         List.copyOf(offers.entrySet()),
-                        (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())));
+                        (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())))
+                .varint(timeMillis);
     }
 }
