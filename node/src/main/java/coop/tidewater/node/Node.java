@@ -176,6 +176,7 @@ public final class Node implements AutoCloseable {
                 roster,
                 ledger.hasState(),
                 recovery.events(),
+                recovery.log().recoveredNotes(),
                 recovery.diskIsOriginal(),
                 seed);
         announce(genesis, start, keys);

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
+import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.host.Signer;
@@ -31,6 +32,8 @@ public final class TestNode implements Clock {
 
     public final List<Sent> sent = new ArrayList<>();
 
+    public final List<Note> notes = new ArrayList<>();
+
     /** The names of all other effects. */
     public final List<String> called = new ArrayList<>();
 
@@ -39,9 +42,11 @@ public final class TestNode implements Clock {
     public final Effects effects = (Effects) Proxy.newProxyInstance(
             Effects.class.getClassLoader(),
             new Class<?>[] {Effects.class},
-            (_, method, arguments) -> method.getName().equals("send")
-                    ? sent.add(new Sent((int) arguments[0], (Message) arguments[1]))
-                    : called.add(method.getName()));
+            (_, method, arguments) -> switch (method.getName()) {
+                case "send" -> sent.add(new Sent((int) arguments[0], (Message) arguments[1]));
+                case "note" -> notes.add((Note) arguments[0]);
+                default -> called.add(method.getName());
+            });
     public final SendQueue sendQueue = new SendQueue(effects, this);
     public final LinkEstimate link = sendQueue.link();
     public final Roster roster;

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Note;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -35,7 +36,11 @@ final class LogThread {
 
     void append(Event event, boolean isOwn) {
         machine.sendMonitor().logged(event, isOwn);
-        queued.add(new NodeLog.Entry(event, isOwn));
+        queued.add(new NodeLog.Admitted(event, isOwn));
+    }
+
+    void append(Note note) {
+        queued.add(new NodeLog.Noted(note));
     }
 
     void sync(long mark) {
@@ -54,10 +59,14 @@ final class LogThread {
                 writing.size() * Costs.LOG_APPEND,
                 false,
                 () -> processor.later(costs.syncMicros(machine.random()), () -> {
-                    writing.stream().filter(NodeLog.Entry::isOwn).forEach(own -> machine.requireNew(own.event()));
+                    List<NodeLog.Admitted> events = writing.stream()
+                            .filter(NodeLog.Admitted.class::isInstance)
+                            .map(NodeLog.Admitted.class::cast)
+                            .toList();
+                    events.stream().filter(NodeLog.Admitted::isOwn).forEach(own -> machine.requireNew(own.event()));
                     machine.log().write(writing);
                     machine.recordLastSigned();
-                    machine.sendMonitor().synced(writing.size());
+                    machine.sendMonitor().synced(events.size());
                     writing = List.of();
                     isSyncing = false;
                     if (wantedMark > mark) {

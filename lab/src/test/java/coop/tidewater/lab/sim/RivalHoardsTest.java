@@ -38,7 +38,7 @@ class RivalHoardsTest {
         goesOn(attack());
     }
 
-    /** They forget what was pledged and confirmed, and lose what was not on disk. */
+    /** They lose what was not on disk, of their events and of their notes. */
     @ParameterizedTest
     @ValueSource(ints = {11, 14, 17})
     void alsoIfAllLoseTheirPowerMeanwhile(int second) {

@@ -7,8 +7,10 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -17,7 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that a node has admitted, in that order, in segments that are deleted once the ledger no longer needs
+ * The events that a node has admitted and its notes on them, in that order, in segments that are deleted once the ledger no longer needs
  * them. It has no thread of its own: see {@link LogWriter}. After an exception it must be opened afresh.
  */
 public final class EventLog {
@@ -32,7 +34,8 @@ public final class EventLog {
         OTHERS,
         OWN,
         /** Every segment begins with a copy of the node's newest event, so that trimming never takes that away. */
-        OWN_COPY
+        OWN_COPY,
+        NOTE
     }
 
     private static final class Segment {
@@ -54,6 +57,7 @@ public final class EventLog {
     private final RandomGenerator salts;
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final Encoder unsynced = new Encoder();
+    private final List<Note> recoveredNotes = new ArrayList<>();
     private Dictionary dictionary = new Dictionary();
     private long salt;
     private int syncedBytes;
@@ -81,6 +85,21 @@ public final class EventLog {
     /** @param own whether this node signed it */
     public void append(Event event, boolean own) throws IOException {
         write(event, own ? Kind.OWN : Kind.OTHERS);
+        endSegmentIfFull();
+    }
+
+    public void append(Note note) throws IOException {
+        note.encode(unsynced.choice(Kind.NOTE));
+        keepFor(note.epoch(), note.event().round());
+        endSegmentIfFull();
+    }
+
+    /** The notes that were on the disk when it was opened. */
+    public List<Note> recoveredNotes() {
+        return List.copyOf(recoveredNotes);
+    }
+
+    private void endSegmentIfFull() throws IOException {
         if (syncedBytes + unsynced.size() >= segmentBytes) {
             sync();
             beginSegment();
@@ -109,15 +128,19 @@ public final class EventLog {
 
     private void write(Event event, Kind kind) {
         dictionary.write(event, unsynced.choice(kind));
-        note(event, kind);
+        track(event, kind);
     }
 
-    private void note(Event event, Kind kind) {
+    private void keepFor(long epoch, long round) {
         Segment segment = segments.getLast();
-        if (segment.isBelow(event.epoch(), event.round())) {
-            segment.highestEpoch = event.epoch();
-            segment.highestRound = event.round();
+        if (segment.isBelow(epoch, round)) {
+            segment.highestEpoch = epoch;
+            segment.highestRound = round;
         }
+    }
+
+    private void track(Event event, Kind kind) {
+        keepFor(event.epoch(), event.round());
         // An older event of its own may come back from a peer, and must not pass for the newest.
         if (kind != Kind.OTHERS && (ownNewest == null || CHAIN_ORDER.compare(event, ownNewest) > 0)) {
             ownNewest = event;
@@ -178,11 +201,17 @@ public final class EventLog {
         for (Decoder frame : frames) {
             while (frame.remaining() > 0) {
                 Kind kind = frame.choice(Kind.values());
+                if (kind == Kind.NOTE) {
+                    Note note = Note.decode(frame);
+                    recoveredNotes.add(note);
+                    keepFor(note.epoch(), note.event().round());
+                    continue;
+                }
                 Event event = dictionary.read(frame, network);
                 if (kind != Kind.OWN_COPY || ownNewest == null) {
                     recovered.accept(event);
                 }
-                note(event, kind);
+                track(event, kind);
             }
         }
     }

@@ -2,6 +2,7 @@ package coop.tidewater.node.log;
 
 import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class LogWriter {
         void run() throws IOException;
     }
 
-    private record Entry(Event event, boolean own) {}
+    private record Entry(int weightBytes, Step append) {}
 
     private final EventLog log;
     private final Executor thread;
@@ -67,7 +68,15 @@ public final class LogWriter {
     }
 
     public void append(Event event, boolean own) {
-        batch.add(new Entry(event, own));
+        add(new Entry(weightOf(event), () -> write(event, own)));
+    }
+
+    public void append(Note note) {
+        add(new Entry(EVENT_OVERHEAD_BYTES, () -> log.append(note)));
+    }
+
+    private void add(Entry entry) {
+        batch.add(entry);
         if (batch.size() >= BATCH_EVENTS) {
             handOver();
             submit(this::appendHandedOver);
@@ -90,7 +99,7 @@ public final class LogWriter {
     }
 
     private void handOver() {
-        int bytes = batch.stream().mapToInt(entry -> weightOf(entry.event())).sum();
+        int bytes = batch.stream().mapToInt(Entry::weightBytes).sum();
         try {
             // A thread that has stopped makes no more room, and whoever closes the node waits for this one.
             while (!roomBytes.tryAcquire(bytes, STOP_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -107,13 +116,17 @@ public final class LogWriter {
 
     private void appendHandedOver() throws IOException {
         for (Entry entry = handedOver.poll(); entry != null; entry = handedOver.poll()) {
-            if (entry.own()) {
-                lastSigned.requireNew(entry.event());
-                unsyncedOwn = entry.event();
-            }
-            log.append(entry.event(), entry.own());
-            roomBytes.release(weightOf(entry.event()));
+            entry.append().run();
+            roomBytes.release(entry.weightBytes());
         }
+    }
+
+    private void write(Event event, boolean own) throws IOException {
+        if (own) {
+            lastSigned.requireNew(event);
+            unsyncedOwn = event;
+        }
+        log.append(event, own);
     }
 
     private void syncIfDue() throws IOException {

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,6 +114,24 @@ class EventLogTest {
         open(disk).trim(1, 0);
         open(disk);
         assertThat(recovered).containsExactly(ownNewest);
+    }
+
+    @Test
+    void aNoteIsKeptForAsLongAsItsEventsRound() throws IOException {
+        List<Event> events = graph(4, 100);
+        var early = new Note(Note.Kind.BACKED, 0, events.getFirst().ref(), 0, 0);
+        var late = new Note(Note.Kind.SPONSORED, 0, events.getLast().ref(), 89_999, 1 << 20);
+        EventLog log = open(disk);
+        log.append(early);
+        write(log, events.subList(0, 100));
+        log.append(late);
+        write(log, events.subList(100, events.size()));
+        assertThat(open(disk).recoveredNotes()).containsExactly(early, late);
+        assertThat(recovered).isEqualTo(events);
+
+        open(disk).trim(0, 80);
+
+        assertThat(open(disk).recoveredNotes()).containsExactly(late);
     }
 
     @Test

@@ -29,6 +29,9 @@ final class BufferedEvent {
     /** How many of those are still missing. With none it is parked: only a higher floor can admit it. */
     int missing;
 
+    /** It is on its creator's own budget. */
+    boolean paysItself;
+
     /** It was not pushed by its creator, in order and at the honest pace. */
     boolean isOutOfTurn;
 

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.replica.host.Note;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,8 +16,10 @@ final class HeldBytes {
         this.graph = graph;
     }
 
-    void add(int account, long round, long bytes) {
-        byRound.computeIfAbsent(round, _ -> new HashMap<>()).merge(account, bytes, Long::sum);
+    void add(Note charge) {
+        int account = charge.account();
+        long bytes = charge.bytes();
+        byRound.computeIfAbsent(charge.event().round(), _ -> new HashMap<>()).merge(account, bytes, Long::sum);
         totals.merge(account, bytes, Long::sum);
     }
 

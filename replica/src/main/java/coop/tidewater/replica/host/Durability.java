@@ -24,6 +24,10 @@ public final class Durability {
         return sync();
     }
 
+    public void note(Note note) {
+        effects.note(note);
+    }
+
     public void synced(long mark) {
         syncedMark = Math.max(syncedMark, mark);
     }

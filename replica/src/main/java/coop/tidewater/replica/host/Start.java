@@ -14,6 +14,7 @@ import java.util.List;
  * @param roster the roster of the block after that one
  * @param hasState whether the ledger holds the state of that block. If not, it must come from a snapshot
  * @param logged the whole event log, synced, in the order written; this node's newest event is never trimmed from it
+ * @param notes those in the same log
  * @param diskIsOriginal the folder was made when the network was founded, or it holds an event of this node's own; and
  *     it was neither found damaged nor declared restored since. Only such a disk may restart a network that stands still
  * @param seed of every random choice
@@ -25,5 +26,6 @@ public record Start(
         Roster roster,
         boolean hasState,
         List<Event> logged,
+        List<Note> notes,
         boolean diskIsOriginal,
         long seed) {}

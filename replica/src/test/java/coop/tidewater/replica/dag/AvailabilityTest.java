@@ -16,6 +16,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
@@ -98,6 +99,22 @@ class AvailabilityTest {
         assertThat(node.graph.size()).isEqualTo(2 * FITTING + 1);
     }
 
+    /** Its lowest event comes last, so the others are all paid for while none counts. */
+    @Test
+    void alsoIfItsBottomIsKeptBack() {
+        List<Event> hoard = chain(LIAR, 2 * FITTING);
+        List<Event> earlier = IntStream.range(0, FITTING)
+                .mapToObj(_ -> heavy(new Slot(LIAR, 0, 0), List.of()))
+                .toList();
+        node.isPushed(hoard.subList(1, hoard.size()));
+        earlier.forEach(node.buffer::recover);
+
+        node.buffer.recover(hoard.getFirst());
+
+        assertThat(node.graph.holds(hoard.get(1).ref())).isTrue();
+        assertThat(node.heldBytes).isLessThan(2 * EventLimits.pledgeBytes(7) + EventLimits.maxPayloadBytes(7));
+    }
+
     @Test
     void itTakesAPledgesWorthOnEachPeersWordAndNoMore() {
         List<Event> first = chain(LIAR, FITTING + 5);
@@ -120,7 +137,101 @@ class AvailabilityTest {
         assertThat(node.graph.size()).isEqualTo(hoard.size());
     }
 
-    /** One branch was confirmed before the start, and the other is on no other node. The log does not tell which. */
+    /** With the liars' word, all others would take it without a pledge. */
+    @Test
+    void aRestartDoesNotMakeANodeBackJunk() {
+        Event junk = node.isPushed(chain(LIAR, 2)).getLast();
+
+        assertThat(node.restarted().availability.backs(junk.ref())).isFalse();
+    }
+
+    @Test
+    void norForgetWhatItBacks() {
+        List<Event> hoard = node.isPushed(chain(LIAR, 3));
+        IntStream.of(1, 2, 3, 4)
+                .forEach(peer -> node.availability.answered(peer, hoard.get(1).ref(), false));
+
+        Node again = node.restarted();
+
+        assertThat(hoard).map(event -> again.availability.backs(event.ref())).containsExactly(true, true, false);
+    }
+
+    /** It built on a small hoard that nobody else has, and then on a large one that was confirmed by a poll. */
+    @Test
+    void norWhatWasConfirmed() {
+        Event lone = chain(LIAR, 1).getFirst();
+        List<Event> confirmed = chain(LIAR, FITTING);
+        Event first = event(0, lone);
+        List.of(lone, first).forEach(node.buffer::recover);
+        confirmed.forEach(node.buffer::recover);
+        EventRef top = confirmed.getLast().ref();
+        IntStream.of(1, 2, 3, 4, 5).forEach(peer -> node.availability.answered(peer, top, true));
+        node.buffer.recover(event(new Slot(0, 0, 1), List.of(first.ref(), top), Payload.EMPTY));
+
+        Node again = node.restarted();
+        again.availability.pledge();
+
+        assertThat(again.availability.isPledged(lone.ref()))
+                .as("before the sync")
+                .isFalse();
+        again.durability.synced(1);
+        assertThat(again.availability.isPledged(lone.ref())).isTrue();
+    }
+
+    @Test
+    void norWhatItHasPledged() {
+        List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
+        Event own = event(0, hoard.get(FITTING - 1));
+        node.buffer.recover(own);
+        node.availability.pledge();
+        IntStream.of(1, 2, 3, 4).forEach(peer -> node.availability.answered(peer, own.ref(), true));
+
+        assertThat(node.restarted().mayBuildOn(hoard.getLast())).isFalse();
+    }
+
+    @Test
+    void norWhatItHasTakenOnAPeersWord() {
+        node.isOffered(1, chain(LIAR, FITTING), 0);
+
+        Node again = node.restarted();
+        again.isOffered(1, chain(LIAR, FITTING), 0);
+
+        assertThat(again.graph.size()).isEqualTo(FITTING);
+        assertThat(again.availability.chargedBytes(Note.Kind.TAKEN, 0)).isEqualTo(again.heldBytes);
+    }
+
+    @Test
+    void norWhatSponsorsHavePaid() {
+        node.isPushed(chain(LIAR, 1));
+        Event fork = chain(LIAR, 1).getFirst();
+        node.isPushed(List.of(event(5, fork)));
+        node.buffer.receive(5, CompactEvent.whole(fork));
+
+        assertThat(node.restarted().availability.chargedBytes(Note.Kind.SPONSORED, 5))
+                .isEqualTo(EventLimits.heapBytes(7, fork.payload()));
+    }
+
+    /** A peer whose floor has passed those parents holds a copy of their names for each event. */
+    @Test
+    void parentsCountInAPledgeWhateverTheFloor() {
+        var large = new Node(300);
+        List<Event> parents = large.isPushed(
+                IntStream.range(1, 150).mapToObj(creator -> event(creator)).toList());
+        var hoard = new ArrayList<Event>();
+        for (int index = 0; index < 300; index++) {
+            var names = new ArrayList<>(parents.stream().map(Event::ref).toList());
+            hoard.stream().skip(Math.max(0, index - 1)).forEach(before -> names.addFirst(before.ref()));
+            hoard.add(event(new Slot(299, 0, index), names, Payload.EMPTY));
+        }
+        hoard.forEach(large.buffer::recover);
+
+        long builtOn = hoard.stream().filter(large::mayBuildOn).count();
+
+        assertThat(builtOn * (EventLimits.heapBytes(300, Payload.EMPTY) + 149 * EventLimits.NAME_HEAP_BYTES))
+                .isBetween(EventLimits.pledgeBytes(300) / 2, EventLimits.pledgeBytes(300));
+    }
+
+    /** One branch was confirmed before the start, and the other is on no other node. It has lost its notes, which would tell which. */
     @Test
     void whatARestartedNodeCannotPledgeIsTakenAllTheSame() {
         List<Event> unconfirmed = chain(LIAR, FITTING);
@@ -131,6 +242,7 @@ class AvailabilityTest {
         log.add(event(0, log.getLast(), unconfirmed.getLast()));
         log.forEach(node.buffer::recover);
         node.availability.pledge();
+        node.durability.synced(1);
         var peer = new Node(7);
         log.stream().map(Event::ref).filter(node.availability::isDoubted).forEach(peer.doubted::add);
         unconfirmed.forEach(event -> peer.unbacked.add(event.ref()));
@@ -215,6 +327,7 @@ class AvailabilityTest {
         final AncestorSync sync;
         final Set<EventRef> doubted = new HashSet<>();
         final Set<EventRef> unbacked = new HashSet<>();
+        final List<Event> log = new ArrayList<>();
         long heldBytes;
 
         Node(int seats) {
@@ -240,6 +353,13 @@ class AvailabilityTest {
                     this);
             sync = new AncestorSync(
                     roster, graph, tips, availability, buffer, host.peers, host.sendQueue, host, host.counters);
+        }
+
+        Node restarted() {
+            var again = new Node(roster.size());
+            again.availability.recover(host.notes);
+            log.forEach(again.buffer::recover);
+            return again;
         }
 
         List<Event> isPushed(List<Event> events) {
@@ -300,6 +420,7 @@ class AvailabilityTest {
 
         @Override
         public void admitted(Event event, boolean isLogged) {
+            log.add(event);
             heldBytes += EventLimits.heapBytes(roster.size(), event.payload());
         }
 

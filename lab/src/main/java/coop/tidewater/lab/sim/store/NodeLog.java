@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Note;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,14 @@ public interface NodeLog {
     /** All that it holds, in the order written. */
     List<Event> open();
 
+    /** The notes that it held when it was opened. */
+    List<Note> notes();
+
     /** The highest event that the node has signed, of those that an open log holds. */
     @Nullable
     Event ownNewest();
 
-    /** Appends the events and syncs. */
+    /** Appends the entries and syncs. */
     void write(List<Entry> entries);
 
     /** The process dies somewhere in the middle of a {@link #write}. */
@@ -28,5 +32,9 @@ public interface NodeLog {
     /** Another disk, which holds what is synced on this one now. */
     NodeLog copy();
 
-    record Entry(Event event, boolean isOwn) {}
+    sealed interface Entry {}
+
+    record Admitted(Event event, boolean isOwn) implements Entry {}
+
+    record Noted(Note note) implements Entry {}
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim.store;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -61,6 +62,11 @@ public final class RealLog implements NodeLog {
     }
 
     @Override
+    public List<Note> notes() {
+        return log().recoveredNotes();
+    }
+
+    @Override
     public @Nullable Event ownNewest() {
         return log().ownNewest();
     }
@@ -88,7 +94,10 @@ public final class RealLog implements NodeLog {
 
     private void appendAndSync(List<Entry> entries) throws IOException {
         for (Entry entry : entries) {
-            log().append(entry.event(), entry.isOwn());
+            switch (entry) {
+                case Admitted(Event event, boolean isOwn) -> log().append(event, isOwn);
+                case Noted(Note note) -> log().append(note);
+            }
         }
         log().sync();
     }

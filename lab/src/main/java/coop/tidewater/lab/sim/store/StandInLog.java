@@ -1,7 +1,9 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Note;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the events themselves, which all the nodes of a large simulation share. */
 public final class StandInLog implements NodeLog {
     private final Deque<Event> events = new ArrayDeque<>();
+    private final List<Note> notes = new ArrayList<>();
     private @Nullable Event ownNewest;
 
     @Override
@@ -20,6 +23,11 @@ public final class StandInLog implements NodeLog {
     }
 
     @Override
+    public List<Note> notes() {
+        return List.copyOf(notes);
+    }
+
+    @Override
     public @Nullable Event ownNewest() {
         return ownNewest;
     }
@@ -27,8 +35,13 @@ public final class StandInLog implements NodeLog {
     @Override
     public void write(List<Entry> entries) {
         for (Entry entry : entries) {
-            events.addLast(entry.event());
-            ownNewest = entry.isOwn() ? entry.event() : ownNewest;
+            switch (entry) {
+                case Admitted(Event event, boolean isOwn) -> {
+                    events.addLast(event);
+                    ownNewest = isOwn ? event : ownNewest;
+                }
+                case Noted(Note note) -> notes.add(note);
+            }
         }
     }
 
@@ -39,6 +52,7 @@ public final class StandInLog implements NodeLog {
     public NodeLog copy() {
         var copy = new StandInLog();
         copy.events.addAll(events);
+        copy.notes.addAll(notes);
         copy.ownNewest = ownNewest;
         return copy;
     }
@@ -50,6 +64,8 @@ public final class StandInLog implements NodeLog {
 
     @Override
     public void trim(long epoch, long round) {
+        notes.removeIf(note ->
+                note.epoch() < epoch || (note.epoch() == epoch && note.event().round() < round));
         while (!events.isEmpty()
                 && (events.getFirst().epoch() < epoch
                         || (events.getFirst().epoch() == epoch
