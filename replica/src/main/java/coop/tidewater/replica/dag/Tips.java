@@ -36,6 +36,9 @@ public final class Tips {
     /** Those whose tips came while they were suspects. Time does not make such a tip any easier for others to get. */
     private final BitSet heldBack = new BitSet();
 
+    /** Those with so many unchecked items that to order their events would hold up everybody's. */
+    private final BitSet costly = new BitSet();
+
     private long highestRound;
     private long highestRoundMillis;
     private long rankedMillis = -1;
@@ -110,6 +113,19 @@ public final class Tips {
         return forkers.get(creator);
     }
 
+    public void setCostly(int creator, boolean isCostly) {
+        costly.set(creator, isCostly);
+    }
+
+    public boolean isCostly(int creator) {
+        return costly.get(creator);
+    }
+
+    /** A costly creator is not pardoned to make up a supermajority, since the checks clear an honest one. */
+    private boolean isLeftOut(int creator) {
+        return isForker(creator) || (isCostly(creator) && roundAgeMillis() <= STUCK_MILLIS);
+    }
+
     void cameOutOfTurn(int creator) {
         reputation.report(seatOf(creator), Offence.OUT_OF_TURN, turns);
     }
@@ -122,12 +138,12 @@ public final class Tips {
     }
 
     public boolean mayChoose(int creator) {
-        return !isForker(creator) && (!isSuspect(creator) || isPardoned(creator));
+        return !isLeftOut(creator) && (!isSuspect(creator) || isPardoned(creator));
     }
 
     /** Whether it may be chosen, or has only missed a turn or two, as any creator does when a packet is lost. */
     public boolean isHeeded(int creator) {
-        return !isForker(creator) && (debtMillis(creator) <= SLOW_MILLIS || mayChoose(creator));
+        return !isLeftOut(creator) && (debtMillis(creator) <= SLOW_MILLIS || mayChoose(creator));
     }
 
     /** Whether to look for its newer events, which nothing may have built on. */
@@ -156,7 +172,7 @@ public final class Tips {
         if (clock.nowMillis() != rankedMillis) {
             rankedMillis = clock.nowMillis();
             pardonedThroughMillis = IntStream.range(0, newest.length)
-                    .filter(creator -> !isForker(creator) && isFresh(creator))
+                    .filter(creator -> !isLeftOut(creator) && isFresh(creator))
                     .mapToLong(creator -> isSuspect(creator) ? debtMillis(creator) : 0)
                     .sorted()
                     .skip(roster.supermajority() - 1)

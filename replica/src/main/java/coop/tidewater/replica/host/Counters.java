@@ -29,6 +29,7 @@ public final class Counters {
         EVENTS_TAKEN_AS_BACKED,
         TIPS_PASSED_OVER,
         TIPS_CONFIRMED,
+        CREATORS_FOUND_COSTLY,
         MESSAGES_OVER_LIMIT,
         OFFENCES,
         ITEMS_CHECKED,

@@ -20,6 +20,7 @@ final class VouchTable {
         int vouchers;
         int nearerVouchers;
         boolean isChecked;
+        boolean isFoundGood;
         long orderedRound = Long.MAX_VALUE;
 
         Case(Event event, int steps) {
