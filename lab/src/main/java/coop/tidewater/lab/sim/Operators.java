@@ -31,6 +31,7 @@ final class Operators {
     private int keysMade;
     private int actionsOpen;
     private long position;
+    private long lastMotionMicros = -1;
 
     Operators(World world) {
         this.world = world;
@@ -41,6 +42,15 @@ final class Operators {
         return motions.isEmpty();
     }
 
+    /** When a motion last went through, or -1. */
+    long lastMotionMicros() {
+        return lastMotionMicros;
+    }
+
+    int actionsOpen() {
+        return actionsOpen;
+    }
+
     /** Takes the next step, once the last has its receipts and a running node shows what came of them. */
     void meet(long nowMicros) {
         Membership.Motion motion = motions.peek();
@@ -48,6 +58,7 @@ final class Operators {
             return;
         }
 
+        int before = motions.size();
         world.honestMachines().stream()
                 .filter(machine -> machine.process().isPresent())
                 .map(Machine::ledger)
@@ -60,6 +71,7 @@ final class Operators {
                         default -> further(motion, ledger);
                     }
                 });
+        lastMotionMicros = motions.size() < before ? nowMicros : lastMotionMicros;
     }
 
     private void move(Machine machine, Governance governance) {
