@@ -7,7 +7,6 @@ import coop.tidewater.lab.sim.RandomPlan.Edition;
 import coop.tidewater.replica.host.Counters.Mark;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed. A seed's run changes with the code, and may no longer meet its bug. Its plan must stay the same,
@@ -119,13 +118,11 @@ class FailedSeedsTest {
         passes(RandomPlan.of(11_078_872, Edition.PACED).with(ClientKind.LIBRARY), "5.976 s to 9.850 s");
     }
 
-    /** The network runs throughout, but seven motions among withholders take longer than the simulator waits. */
+    /** The network runs throughout, but the seven motions together take over two minutes. */
     @Test
     @Tag("long")
-    @ExpectedToFail(value = "known-5: a random seed fails P6 now and then", withExceptions = AssertionError.class)
     void seed70105404ManyMotionsAmongWithholders() {
-        assertThat(Simulation.run(RandomPlan.of(70_105_404, Edition.PACED), 1).violations())
-                .isEmpty();
+        passes(RandomPlan.of(70_105_404, Edition.PACED), "4.593 s to 6.306 s");
     }
 
     @Test

@@ -3,6 +3,7 @@ package coop.tidewater.replica.host;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Tuning;
 import java.util.function.IntFunction;
 
 /**
@@ -29,6 +30,11 @@ public record ReplicaSettings(
                 Memo.NONE,
                 replayLimit,
                 mempoolBytes);
+    }
+
+    /** The memory for ancestors that come from the bottom up. */
+    public long ancestorBytes() {
+        return Math.max(Tuning.ANCESTOR_BYTES, Tuning.ANCESTOR_TIMES_MEMPOOL * mempoolBytes);
     }
 
     public Rules rulesOf(Roster roster) {

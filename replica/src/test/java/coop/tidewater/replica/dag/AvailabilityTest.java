@@ -18,6 +18,8 @@ import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.ReplayLimit;
+import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.Message;
@@ -58,6 +60,22 @@ class AvailabilityTest {
         Event honest = event(1, fork);
         node.buffer.recover(fork);
         node.buffer.recover(honest);
+
+        assertThat(node.mayBuildOn(honest)).isTrue();
+    }
+
+    /** The liar's chain goes on without that branch. While rounds are quick, nobody asks who holds what. */
+    @Test
+    @ExpectedToFail(
+            value = "order-11: a side branch keeps a node off its peers' tips until it is pruned",
+            withExceptions = AssertionError.class)
+    void aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips() {
+        List<Event> side = node.isPushed(chain(LIAR, FITTING + 1));
+        List<Event> builtOn = side.stream().takeWhile(node::mayBuildOn).toList();
+        node.buffer.recover(event(0, builtOn.getLast()));
+        Event main = heavy(new Slot(LIAR, 0, FITTING + 1), List.of());
+        Event honest = event(1, main);
+        List.of(main, honest).forEach(node.buffer::recover);
 
         assertThat(node.mayBuildOn(honest)).isTrue();
     }
@@ -271,6 +289,18 @@ class AvailabilityTest {
         assertThat(large.graph.holds(fork.ref())).isTrue();
     }
 
+    @Test
+    void aRestartWithALargerHeapMakesThatRoom() {
+        long heapBytes = 8L << 30;
+        var settings = ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD, heapBytes * 3 / 32);
+        Node large = afterAHundredPledges().restartedWith(settings.ancestorBytes());
+        Event fork = event(299);
+
+        large.isOffered(101, List.of(fork), 0);
+
+        assertThat(large.graph.holds(fork.ref())).isTrue();
+    }
+
     /** Each of these peers was given forks of its own by 99 liars. They share one payload here, so that the test needs little memory. */
     private Node afterAHundredPledges() {
         var large = new Node(300);
@@ -331,6 +361,10 @@ class AvailabilityTest {
         long heldBytes;
 
         Node(int seats) {
+            this(seats, Tuning.ANCESTOR_BYTES);
+        }
+
+        Node(int seats, long roomBytes) {
             Pace pace = Pace.standard(seats);
             host = new TestNode(seats);
             roster = host.roster;
@@ -352,11 +386,24 @@ class AvailabilityTest {
                     host.counters,
                     this);
             sync = new AncestorSync(
-                    roster, graph, tips, availability, buffer, host.peers, host.sendQueue, host, host.counters);
+                    roster,
+                    graph,
+                    tips,
+                    availability,
+                    buffer,
+                    host.peers,
+                    host.sendQueue,
+                    host,
+                    host.counters,
+                    roomBytes);
         }
 
         Node restarted() {
-            var again = new Node(roster.size());
+            return restartedWith(Tuning.ANCESTOR_BYTES);
+        }
+
+        Node restartedWith(long roomBytes) {
+            var again = new Node(roster.size(), roomBytes);
             again.availability.recover(host.notes);
             log.forEach(again.buffer::recover);
             return again;
