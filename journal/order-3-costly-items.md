@@ -14,8 +14,13 @@ The random seeds draw empty items too.
 **Reruns.** The script that showed it, on four real processes with 1 GB each and a very busy machine. With empty items every payment got its receipt. With bad signatures, or one good payment repeated, no node died,
 and the graph stayed under 600 events.
 
-**What is left.** In those two, receipts stopped for 30 s or more at a time, and with bad signatures for as long as the liar went on and at least 40 s after. Its allowance of some 50 MB takes a minute of a core to check. Nodes should stop building on a
-forger once its forgery is ordered, and check a repeated item once. Neither was tried.
-`CostlyItemsDelayTest` shows it in the simulator, with a median wait of 9 s, and is expected to fail.
+**The delay.** In those two, receipts still stopped for 30 s or more at a time, and with bad signatures for as long as the liar went on and at least 40 s after. Rounds ordered its events unchecked, and its allowance of some 50 MB
+takes a minute of a core, all in front of the ledger.
+
+**Its fix.** A node counts each creator's items that are neither checked, vouched for nor applied. While those are over 4,096, and four times what is usual besides, it does not build on that creator, unless the round is stuck, and checks
+only 4,096 of them a second. Shunning a convicted forger would not have done: good signatures on junk convict nobody.
+`CostlyItemsDelayTest` had a median wait of 9 s, and has 0.37 s, as with a liar that sends no items. It fails with the mutant `costly-creators-built-on`.
 
 **Cost.** A rule of validity between peers, which no honest event breaks. A node's own events carry no payload once 50 to 100 of them are uncertified. The scenarios keep their limits, the overloads among them.
+A forger whose events are that heavy is no longer ordered, and so not convicted. An honest node that carries far more than can be checked is passed over until it is, and forwards meanwhile.
+A second liar can still build on the first, but a roster with two suspends a forger.

@@ -11,4 +11,4 @@ to be confirmed, which nobody else backed.
 
 **Test.** `AvailabilityTest.whatARestartedNodeCannotPledgeIsTakenAllTheSame`. The script that showed it now passes, with 215 events taken on a pledge.
 
-**Cost.** One more list in `Ancestors`, and 5 s for each page of doubted events that nobody backs. [SECURITY.md](../docs/SECURITY.md#hoards) names the two gaps that are left.
+**Cost.** One more list in `Ancestors`, and 5 s for each page of doubted events that nobody backs. Since [order-9](order-9-a-restart-backs-junk.md) only a node that has lost its log needs that.
