@@ -11,3 +11,5 @@ Found by a review. Twins: clients-3.
 **Test.** `RepeatsTest.aPaymentIsMadeOnceThoughTwoRepeatsOverlap`. The review's own test failed before the fix. Its script on four real nodes now exits with 0.
 
 **Cost.** None.
+
+**Since then** the rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) has replaced what this says of payments.

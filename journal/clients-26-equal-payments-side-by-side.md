@@ -11,3 +11,5 @@ Found by a tester. Twins: clients-2.
 **Test.** `WalletTest.anActionWhoseCommandIsAtWorkIsNeverTakenForOneLeftBehind`.  Its script on four real nodes now exits with 0.
 
 **Cost.** None.
+
+**Since then** the rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) has replaced what this says of payments, and a test of that rule the one named here.

@@ -17,3 +17,5 @@ Removing the file after one refusal was rejected: a job that retries blindly wou
 **Test.** `RepeatsTest`: the rent, the halt, the vote, and `lastMonthsPaymentNeitherPassesForThisMonthsNorIsMadeAgainUnasked`. The review's own test failed before the fix. Its script on four real nodes now exits with 0.
 
 **Cost.** A job whose answer was lost stops with 1 until a person gives `--again`, even if they have looked with `outcome`. Within 30 minutes an equal payment still counts as a repeat, with a note. One more read for a repeat.
+
+**Since then** the rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) has replaced what this says of payments.

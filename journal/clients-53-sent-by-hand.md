@@ -11,3 +11,5 @@ Found by a tester, by reading. Twins: clients-3.
 **Test.** `RepeatsTest.aJobThatRetriesPaysOnceThoughItsActionWasSentByHand`. It failed before the fix, and is the first case.
 
 **Cost.** After such a `send`, the next equal payment needs `--again POSITION`; within 30 minutes it otherwise counts as the repeat, with a note.
+
+**Since then** the rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) has replaced what this says of payments.

@@ -1,11 +1,11 @@
-# clients-62: `--again` removes the file that a retrying job needs
+# clients-62: `--again` removed the file that a retrying job needs
 
-Open. Found by a tester, in the fix of clients-53, on real nodes.
+Found by a tester, in the fix of clients-53, on real nodes. Twins: clients-61, clients-63.
 
-**How it shows.** A job's payment loses its answer. A person sends its pending file by hand, and makes a second payment with `--again`. The job then retries, and pays a third time.
+**How it showed.** A job's payment lost its answer. A person sent its pending file by hand, and made a second payment with `--again`. The job then retried, and paid a third time.
 
-**Cause.** `LeftBehind.standIn` removes the action that `--again` names.
+**Cause.** `--again` removed the action that it named.
 
-**Left to try.** While that action is recent, pass over it and leave it. Nothing has been tried. clients-61 to clients-63 pull against each other, and are best decided together.
+**Fix and cost.** The rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md): both actions stay, and the job's retry is refused.
 
-**Test.** `RepeatsTest.andThoughASecondPaymentIsMadeBeforeItRetries`, expected to fail.
+**Test.** `RepeatsTest.andThoughASecondPaymentIsMadeBeforeItRetries` and `InterleavedRepeatsTest`, which both failed before. The tester's script on four real nodes now ends with the two payments that were meant.

@@ -1,11 +1,11 @@
-# clients-63: after `send pending/FILE`, an equal payment says "done" and is not made
+# clients-63: after `send pending/FILE`, an equal payment said "done" and was not made
 
-Open. Found by a tester, as caused by the fix of clients-53, on real nodes.
+Found by a tester, as caused by the fix of clients-53, on real nodes. Twins: clients-61, clients-62.
 
-**How it shows.** `send pending/FILE` gives the receipt and leaves the file. For 30 minutes an equal `pay`, or two side by side, take that action up and exit with 0. Only a note on standard error says so. That fix stays, since paying twice was worse.
+**How it showed.** `send pending/FILE` gave the receipt and left the file. For 30 minutes an equal `pay`, or two side by side, took that action up and exited with 0.
 
-**Cause.** Nothing tells a job's retry from a new payment.
+**Cause.** Nothing tells a job's retry from a new payment, and the command guessed.
 
-**Left to try.** Once a receipt has been shown by hand, treat an equal command as in doubt: exit with 1 and name `--again`, as after 30 minutes. Nothing has been tried. clients-61 to clients-63 pull against each other, and are best decided together.
+**Fix and cost.** The rule of [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md): a payment exits with 0 only by an action that it has signed itself.
 
-**Test.** `RepeatsTest.aNewPaymentThatSucceedsIsMadeThoughAnEqualOneWasSentByHand`, expected to fail.
+**Test.** `RepeatsTest.aNewPaymentThatSucceedsIsMadeThoughAnEqualOneWasSentByHand` and `InterleavedRepeatsTest`, which both failed before. In the tester's script on four real nodes both later payments now exit with 1 and name `--again`. The script asks that both be made, which they are not.

@@ -6,19 +6,22 @@ import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.Fate;
 import coop.tidewater.client.NameCard;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** An invitation's key is on disk from before its account is opened until its link is shown, so a repeat shows that link. */
@@ -26,23 +29,29 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name) {
     void perform(List<String> nodes, Consumer<SharedLink.Invitation> show) throws IOException {
         NameCard.requireName(name);
         long signer = session.accountOf(steward);
-        List<Action> earlier = PendingFile.leftBehind(
+        List<PendingFile> earlier = PendingFile.find(
                 home.wallet(),
                 action -> action.key().equals(steward.secret().publicKey()) && Files.exists(ticketFile(action)));
-        Action action = earlier.isEmpty() ? signForNewTicket() : earlier.getFirst();
-        var ticket = SigningKey.fromSeed(Files.readAllBytes(ticketFile(action)));
+        if (!earlier.isEmpty()) {
+            home.warn("An earlier command began an invitation of that name. This is the same one.");
+        }
+        PendingFile pending =
+                earlier.isEmpty() ? PendingFile.keep(home.wallet(), signForNewTicket()) : earlier.getFirst();
+        Path ticketFile = ticketFile(pending.action());
+        var ticket = SigningKey.fromSeed(Files.readAllBytes(ticketFile));
         Hash network = session.client().verifier().network();
-        try (var pending = PendingFile.keep(home.wallet(), action)) {
-            Outcome outcome = Sending.await(session, action, pending).outcome();
-            outcome.created().ifPresent(account -> {
-                NameCard card = NameCard.attest(network, signer, steward.secret(), account, name);
-                show.accept(SharedLink.Invitation.of(network, nodes, account, ticket, card));
-            });
-            Files.deleteIfExists(ticketFile(action));
-            pending.settle();
-            if (!outcome.succeeded()) {
-                throw new CommandException(outcome.verdict().reason());
-            }
+        Fate fate = Sending.await(session, pending);
+        OptionalLong opened = fate instanceof Fate.Applied(Receipt receipt)
+                ? receipt.outcome().created()
+                : OptionalLong.empty();
+        opened.ifPresent(account -> {
+            NameCard card = NameCard.attest(network, signer, steward.secret(), account, name);
+            show.accept(SharedLink.Invitation.of(network, nodes, account, ticket, card));
+        });
+        Files.deleteIfExists(ticketFile);
+        pending.remove();
+        if (opened.isEmpty()) {
+            throw new CommandException("no account was opened. " + Words.of(fate));
         }
     }
 

@@ -90,10 +90,8 @@ final class KeyCommands {
     }
 
     private static void admit(Acting acting, String key, Function<NewKey, Operation> operation) throws IOException {
-        Wallet wallet = acting.wallet();
         long account = acting.signersAccount();
-        if (acting.perform(operation.apply(wallet.keyFor(account, key))).isPresent() && wallet.hasKey(key)) {
-            wallet.link(wallet.key(key), account);
-        }
+        NewKey newKey = acting.wallet().keyFor(account, key);
+        acting.perform(_ -> operation.apply(newKey), _ -> acting.linkIfHere(key, account));
     }
 }

@@ -5,19 +5,18 @@ import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
-import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -155,11 +154,9 @@ final class MemberCommands {
                 throw new CommandException("the action in " + file + " is not signed for this network");
             }
             try (Session session = sending.online().open()) {
-                Path pending = PendingFile.pathOf(sending.online().home().wallet(), action);
-                if (Files.exists(pending) && Files.isSameFile(pending, file)) {
-                    sending.sendLeftBehind(session, action);
-                } else {
-                    sending.send(session, action);
+                Outcome outcome = sending.send(session, action);
+                if (!outcome.succeeded()) {
+                    throw new CommandException(outcome.verdict().reason());
                 }
             }
         }

@@ -32,11 +32,6 @@ final class Sending {
             description = "Where to save the receipt (default: under DIR/receipts).")
     private @Nullable Path receiptFile;
 
-    /** Is shown a receipt before the member is. If it throws, the action stays on disk. */
-    interface Check {
-        void of(Action action, Receipt receipt) throws IOException;
-    }
-
     boolean namesReceiptFile() {
         return receiptFile != null;
     }
@@ -45,58 +40,20 @@ final class Sending {
         return online;
     }
 
-    /**
-     * The action is on disk before it is sent, and stays there until its fate is proved. A refusal proves nothing: the node
-     * may have passed the action on all the same.
-     */
+    /** Sends an action that is named, so its receipt is the one that was asked for, whichever command came first. */
     Outcome send(Session session, Action action) throws IOException {
-        return send(session, action, (_, _) -> {});
-    }
-
-    Outcome send(Session session, Action action, Check check) throws IOException {
-        Outcome outcome = send(session, action, receiptFile, check);
-        if (!outcome.succeeded()) {
-            throw new CommandException(outcome.verdict().reason());
-        }
-        return outcome;
-    }
-
-    Outcome outcomeOf(Session session, Action action) throws IOException {
-        return send(session, action, receiptFile, (_, _) -> {});
-    }
-
-    /** Gives whatever outcome the action has. */
-    Outcome send(Session session, Action action, @Nullable Path namedFile, Check check) throws IOException {
-        try (var pending = PendingFile.keep(online.home().wallet(), action)) {
-            Receipt receipt = await(session, action, pending);
-            check.of(action, receipt);
-            keep(session, action, receipt, namedFile);
-            pending.settle();
-            return receipt.outcome();
-        }
-    }
-
-    /** For another command's action. One that is done stays on disk: that command may still be repeated, and must not pay again. */
-    void sendLeftBehind(Session session, Action action) throws IOException {
-        try (var pending = PendingFile.keep(online.home().wallet(), action)) {
-            Receipt receipt = await(session, action, pending);
-            keep(session, action, receipt);
-            if (!receipt.outcome().succeeded()) {
-                pending.settle();
-                throw new CommandException(receipt.outcome().verdict().reason());
-            }
-            online.home()
-                    .warn("The command that signed it still takes it up when it is repeated."
-                            + " If you mean to do the same once more, add --again " + receipt.position());
-        }
+        var pending = PendingFile.keep(online.home().wallet(), action);
+        Receipt receipt = receiptOf(session, pending);
+        keep(session, action, receipt);
+        pending.removeIfAlone();
+        return receipt.outcome();
     }
 
     void keep(Session session, Transaction transaction, Receipt receipt) throws IOException {
         keep(session, transaction, receipt, receiptFile);
     }
 
-    private void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile)
-            throws IOException {
+    void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile) throws IOException {
         Home home = online.home();
         session.keepPosition();
         home.say(Words.of(transaction, receipt));
@@ -106,29 +63,38 @@ final class Sending {
         home.say("The receipt is verified, and saved in " + file);
     }
 
-    static Receipt await(Session session, Action action, PendingFile pending) throws IOException {
+    /** Gives whatever outcome the action has. */
+    static Receipt receiptOf(Session session, PendingFile pending) throws IOException {
+        Fate fate = await(session, pending);
+        if (fate instanceof Fate.Applied(Receipt receipt)) {
+            return receipt;
+        }
+        pending.removeIfAlone();
+        throw new CommandException("it can no longer take a position. " + Words.of(fate)
+                + "\nThat is proved, so it is safe to repeat the command.");
+    }
+
+    /** It throws unless the fate is final. A refusal proves nothing: the node may have passed the action on all the same. */
+    static Fate await(Session session, PendingFile pending) {
         try {
-            return session.client().submit(action).join();
+            return new Fate.Applied(session.client().submit(pending.action()).join());
         } catch (CompletionException e) {
-            String advice = "It may still be done. Repeat the command, which sends this same action again, or use:\n"
-                    + "  commons send " + pending.path();
             if (e.getCause() instanceof ActionClosedException closed) {
-                if (closed.standing() == Standing.EXPIRED) {
-                    pending.settle();
-                    advice = "That is proved, so it is safe to repeat the command.";
-                } else {
-                    return recall(session, action, pending);
-                }
+                return closed.standing() == Standing.EXPIRED ? new Fate.Lapsed() : recall(session, pending);
             }
-            throw new CommandException(Words.harmless(Words.explain(e)) + "\n" + advice, e);
+            throw new CommandException(
+                    Words.harmless(Words.explain(e)) + "\nIt may still be done. To finish it, and get its receipt:\n"
+                            + "  commons send " + pending.path()
+                            + "\nRepeating the command is safe too: it sends this same action again.",
+                    e);
         }
     }
 
     /** Its number is used, and no node has its receipt at hand. */
-    private static Receipt recall(Session session, Action action, PendingFile pending) throws IOException {
+    private static Fate recall(Session session, PendingFile pending) {
         Fate fate;
         try {
-            fate = Fate.of(session.client(), action);
+            fate = Fate.of(session.client(), pending.action());
         } catch (CompletionException e) {
             throw new CommandException(
                     "its number is already used, and nothing shows whether by this action: "
@@ -136,15 +102,10 @@ final class Sending {
                             + "\nDo not sign it anew. Ask again with:\n  commons outcome " + pending.path(),
                     e);
         }
-        if (fate instanceof Fate.Applied(Receipt receipt)) {
-            return receipt;
-        }
         if (fate instanceof Fate.Open) {
             throw new CommandException(
                     "its number is already used, but the nodes that answered since lag. Repeat the command.");
         }
-        pending.settle();
-        throw new CommandException("its number is already used. " + Words.of(fate)
-                + "\nThat is proved, so it is safe to repeat the command.");
+        return fate;
     }
 }

@@ -66,10 +66,12 @@ class FalseNodeTest {
             network.fails(pay);
             network.fails(pay);
         }
-        network.succeeds("pay bob 100 --as alice");
+        String said = network.fails("pay bob 100 --as alice");
+        assertThat(said).contains("pays 100 credits to 1-95: done");
         assertThat(network.succeeds("balance alice")).contains(" 900 credits");
 
-        network.succeeds("pay bob 100 --as alice");
+        network.succeeds("pay bob 100 --as alice "
+                + said.substring(said.indexOf("--again")).strip());
         assertThat(network.succeeds("balance alice")).contains(" 800 credits");
     }
 

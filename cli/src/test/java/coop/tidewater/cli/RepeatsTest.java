@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command that is repeated does nothing twice, and an old action does not pass for a new one. */
 @Timeout(300)
@@ -45,9 +44,6 @@ class RepeatsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "clients-61: the repeat that succeeds removes the file",
-            withExceptions = AssertionError.class)
     void andThoughOneOfThemFailsAndIsRepeatedAsItAdvises() throws InterruptedException {
         losingItsAnswer("pay bob 100 --as alice");
         whileARepeatHangs(() -> losingItsAnswer("pay bob 100 --as alice"));
@@ -137,9 +133,10 @@ class RepeatsTest {
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
 
         losingItsAnswer("pay bob 100 --as alice --again 1");
-        network.succeeds("pay bob 100 --as alice --again 1");
+        isTakenForARepeatOf(2, "pay bob 100 --as alice --again 1");
+        isTakenForARepeatOf(2, "pay bob 100 --as alice");
         assertThat(network.succeeds("balance alice")).contains("has 800 credits");
-        network.succeeds("pay bob 100 --as alice");
+        network.succeeds("pay bob 100 --as alice --again 2");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 
@@ -150,6 +147,13 @@ class RepeatsTest {
             losingItsAnswer(vote + " --as alice");
             network.succeeds(vote + " --as alice");
         }
+    }
+
+    @Test
+    void andThoughTheAnswerToTheRepeatWasLostToo() {
+        losingItsAnswer("mandate monthly Rent bob 300 --as alice");
+        losingItsAnswer("mandate monthly Rent bob 300 --as alice");
+        assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice")).doesNotContain("NOT done");
     }
 
     @Test
@@ -171,7 +175,7 @@ class RepeatsTest {
         network.succeeds("key new laptop");
         network.succeeds("key add laptop --as alice");
         losingItsAnswer("pay bob 100 --as alice");
-        network.succeeds("pay bob 100 --as laptop");
+        isTakenForARepeatOf(2, "pay bob 100 --as laptop");
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
 
         losingItsAnswer("pay bob 10 --as alice");
@@ -179,7 +183,7 @@ class RepeatsTest {
         Files.writeString(network.folder.resolve("unsent"), network.succeeds("pay bob 200 --as alice --sign-only"));
         network.succeeds("key new phone");
         network.succeeds("key rotate phone --as alice");
-        network.succeeds("pay bob 10 --as phone");
+        isTakenForARepeatOf(3, "pay bob 10 --as phone");
         assertThat(network.succeeds("balance alice")).contains("has 889 credits");
         // The key is gone, so this one stays behind, and is never applied.
         network.fails("send @unsent --timeout 2");
@@ -194,12 +198,11 @@ class RepeatsTest {
     void aJobThatRetriesPaysOnceThoughItsActionWasSentByHand() throws IOException {
         losingItsAnswer("pay bob 100 --as alice");
         sendByHand();
-        network.succeeds("pay bob 100 --as alice");
+        isTakenForARepeatOf(1, "pay bob 100 --as alice");
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
     }
 
     @Test
-    @ExpectedToFail(value = "clients-62: --again removes the job's file", withExceptions = AssertionError.class)
     void andThoughASecondPaymentIsMadeBeforeItRetries() throws IOException {
         losingItsAnswer("pay bob 100 --as alice");
         sendByHand();
@@ -211,7 +214,6 @@ class RepeatsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "clients-63: it is taken for a repeat", withExceptions = AssertionError.class)
     void aNewPaymentThatSucceedsIsMadeThoughAnEqualOneWasSentByHand() throws IOException {
         Files.writeString(network.folder.resolve("once"), network.succeeds("pay bob 100 --as alice --sign-only"));
         losingItsAnswer("send @once");
@@ -222,6 +224,19 @@ class RepeatsTest {
                 .exitCode();
 
         assertThat(network.succeeds("balance alice")).contains(exitCode == 0 ? "has 800 credits" : "has 900 credits");
+    }
+
+    private void isTakenForARepeatOf(long position, String command) {
+        assertThat(network.fails(command))
+                .containsPattern("Position " + position + ": .*: done")
+                .contains("commons send", "--again " + position);
+    }
+
+    @Test
+    void aPaymentWhoseReceiptCannotBeSavedIsNotForgotten() throws IOException {
+        Files.writeString(network.folder.resolve("file"), "");
+        network.fails("pay bob 100 --as alice --receipt @file/receipt");
+        isTakenForARepeatOf(1, "pay bob 100 --as alice");
     }
 
     private void sendByHand() throws IOException {

@@ -16,12 +16,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,25 +54,27 @@ class WalletTest {
     }
 
     @Test
-    void anActionWhoseCommandIsAtWorkIsNeverTakenForOneLeftBehind(@TempDir Path folder) throws Exception {
+    void ofEqualActionsThatAreSignedTogetherOneIsKeptAndItIsNotForgotten(@TempDir Path folder) throws Exception {
         var wallet = new Wallet(folder);
         SigningKey key = SigningKey.generate();
-        var payment = new Operation.Transfer(1, 1);
+        var numbers = new AtomicLong();
+        var together = new CyclicBarrier(2);
         try (var commands = Executors.newFixedThreadPool(2)) {
-            Future<?> paying = commands.submit(() -> {
-                for (int number = 0; number < 200; number++) {
-                    try (var file = PendingFile.keep(wallet, Action.sign(Hash.ZERO, 0, key, number, payment))) {
-                        LockSupport.parkNanos(number * 5_000L);
-                        file.settle();
-                    }
-                }
-                return null;
-            });
-            while (!paying.isDone()) {
-                assertThat(PendingFile.leftBehind(wallet, _ -> true)).isEmpty();
-                LockSupport.parkNanos(20_000);
+            for (int round = 1; round <= 50; round++) {
+                var payment = new Operation.Transfer(1, round);
+                Callable<Optional<PendingFile>> keep = () -> {
+                    Action action = Action.sign(Hash.ZERO, 0, key, numbers.getAndIncrement(), payment);
+                    together.await();
+                    return PendingFile.keepAfter(List.of(), wallet, action, each -> PendingFile.asksFor(each, payment));
+                };
+                List<PendingFile> kept = commands.invokeAll(Collections.nCopies(2, keep)).stream()
+                        .map(Future::resultNow)
+                        .flatMap(Optional::stream)
+                        .toList();
+                assertThat(kept).hasSize(1);
+                kept.getFirst().removeIfAlone();
+                assertThat(kept.getFirst().path()).exists();
             }
-            paying.get();
         }
     }
 

@@ -1,0 +1,252 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.Fate;
+import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.UsedNumbers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actions in {@code pending/} that ask for the same as a command does. Nothing tells a repeat from a new payment, so the
+ * command does not guess: while an equal one is done, or may yet be, it signs no second and does not succeed. The member says
+ * which is meant, with {@code send} or with {@code --again}.
+ */
+final class EqualActions {
+    record Done(PendingFile file, Receipt receipt) {}
+
+    private final Home home;
+    private final Session session;
+    private final Wallet.Key key;
+    private final long account;
+    private final Operation wanted;
+    private final Effect effect;
+    private final @Nullable Long again;
+
+    /** @param again the position of an equal action that the member knows of, after which one more is meant */
+    EqualActions(Home home, Session session, Wallet.Key key, Operation wanted, @Nullable Long again) {
+        this.home = home;
+        this.session = session;
+        this.key = key;
+        this.account = session.accountOf(key);
+        this.wanted = wanted;
+        this.effect = effectOf(wanted);
+        this.again = again;
+    }
+
+    private enum Effect {
+        /** A second does no harm, and an old receipt does not show that it holds now. */
+        SETS,
+        /** An old receipt is as good as a new one. */
+        LASTS,
+        /** A second may do harm, and only the member knows whether one is meant. */
+        ADDS
+    }
+
+    private static Effect effectOf(Operation operation) {
+        return switch (operation) {
+            case Operation.Vote _,
+                    Operation.AddKey _,
+                    Operation.Recover _,
+                    Operation.Collect _,
+                    Operation.Invite _,
+                    Operation.Join _,
+                    Operation.Leave _,
+                    Operation.Expel _,
+                    Operation.SetRole _,
+                    Operation.SetFrozen _,
+                    Operation.Approve _,
+                    Operation.WithdrawApproval _,
+                    Operation.Move _,
+                    Operation.SetPublicAddress _ -> Effect.SETS;
+            case Operation.Enrol _,
+                    Operation.RotateKey _,
+                    Operation.Erase _,
+                    Operation.Enact _,
+                    Operation.DismissSteward _ -> Effect.LASTS;
+            default -> Effect.ADDS;
+        };
+    }
+
+    private boolean addsUp() {
+        return effect == Effect.ADDS || wanted instanceof Operation.Enrol;
+    }
+
+    /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
+    private boolean isEqual(Action action) {
+        return PendingFile.asksFor(action, wanted) && (hasSameKey(action) || (action.signer() == account && addsUp()));
+    }
+
+    private boolean hasSameKey(Action action) {
+        return action.signer() == account && action.key().equals(key.secret().publicKey());
+    }
+
+    /** Gives the action that answers the command, whatever its outcome. */
+    Done perform() throws IOException {
+        while (true) {
+            List<PendingFile> equal = PendingFile.find(home.wallet(), this::isEqual);
+            var spent = new ArrayList<PendingFile>();
+            for (PendingFile earlier : equal) {
+                Optional<Receipt> success = successOf(earlier);
+                if (success.isEmpty()) {
+                    spent.add(earlier);
+                } else if (isNamed(success.get())) {
+                    break;
+                } else if (effect == Effect.ADDS) {
+                    throw refusal(earlier, success.get());
+                } else {
+                    home.warn(
+                            "An earlier command signed the same. This one takes that action up, and signs no second.");
+                    return new Done(earlier, success.get());
+                }
+            }
+            Optional<PendingFile> own =
+                    PendingFile.keepAfter(equal, home.wallet(), session.sign(key, wanted), this::isEqual);
+            if (own.isPresent()) {
+                return send(own.get(), spent);
+            }
+        }
+    }
+
+    private Done send(PendingFile own, List<PendingFile> spent) throws IOException {
+        Receipt receipt = Sending.receiptOf(session, own);
+        Optional<Done> earlier = receipt.outcome().succeeded() ? Optional.empty() : doneLately(spent);
+        Done done = earlier.orElse(new Done(own, receipt));
+        for (PendingFile file : earlier.isPresent()
+                ? Stream.concat(Stream.of(own), spent.stream()).toList()
+                : spent) {
+            if (file != done.file()) {
+                file.remove();
+            }
+        }
+        return done;
+    }
+
+    /** The command's very last step: if it is killed before, its repeat must find the action. */
+    void forget(PendingFile file) {
+        try {
+            if (addsUp()) {
+                file.removeIfAlone();
+            } else {
+                file.remove();
+            }
+        } catch (IOException e) {
+            home.warn("the action stays in " + file.path() + ": " + Words.explain(e));
+        }
+    }
+
+    /** For a command that only signs, and so must not send an earlier action either. */
+    void requireNone() throws IOException {
+        for (PendingFile earlier : addsUp() ? PendingFile.find(home.wallet(), this::isEqual) : List.<PendingFile>of()) {
+            Fate fate = Fate.of(session.client(), earlier.action());
+            if (fate instanceof Fate.Open) {
+                throw new CommandException("nothing was signed, because an earlier command signed the same. "
+                        + Words.of(fate) + " To finish it:\n  commons send " + earlier.path());
+            }
+            if (fate instanceof Fate.Applied(Receipt receipt)
+                    && receipt.outcome().succeeded()) {
+                if (isNamed(receipt)) {
+                    return;
+                }
+                throw refusal(earlier, receipt);
+            }
+        }
+    }
+
+    private boolean isNamed(Receipt receipt) {
+        return again != null && again == receipt.position();
+    }
+
+    /** Sends it, if it is still open. Empty if it is proved to be of no account any more. */
+    private Optional<Receipt> successOf(PendingFile earlier) {
+        Action action = earlier.action();
+        if (effect == Effect.SETS && isClosed(action)) {
+            return Optional.empty();
+        }
+        return successIn(fateOf(earlier)).filter(receipt -> effect != Effect.SETS || isRecent(receipt));
+    }
+
+    private Fate fateOf(PendingFile earlier) {
+        try {
+            // One that is named is closed already. And a node only refuses one whose key is gone, which proves nothing.
+            if (again != null || !hasSameKey(earlier.action())) {
+                Fate fate = Fate.of(session.client(), earlier.action());
+                if (!(fate instanceof Fate.Open)) {
+                    return fate;
+                }
+            }
+            return Sending.await(session, earlier);
+        } catch (CommandException | CompletionException e) {
+            throw new CommandException(
+                    "nothing was signed, because an earlier command signed the same, and its fate is not known: "
+                            + Words.explain(e),
+                    e);
+        }
+    }
+
+    private static Optional<Receipt> successIn(Fate fate) {
+        return fate instanceof Fate.Applied(Receipt receipt)
+                        && receipt.outcome().succeeded()
+                ? Optional.of(receipt)
+                : Optional.empty();
+    }
+
+    private CommandException refusal(PendingFile earlier, Receipt receipt) {
+        session.keepPosition();
+        return new CommandException(
+                "nothing was signed, because an earlier command signed the same. That is done, as of "
+                        + Words.time(receipt.block().header().timeMillis())
+                        + ", and nothing new was done beside it:\n  "
+                        + Words.of(earlier.action(), receipt)
+                        + "\nIf that is the one that you meant, all is well, and its receipt comes with:\n  commons send "
+                        + earlier.path()
+                        + "\nIf you mean to do the same once more, add --again " + receipt.position());
+    }
+
+    /** For when the rules refuse the new action, as they do if an earlier one has just done the same. */
+    private Optional<Done> doneLately(List<PendingFile> spent) {
+        // Of these two, only what holds now counts.
+        if (effect != Effect.SETS
+                || wanted instanceof Operation.Collect
+                || (wanted instanceof Operation.Vote vote && vote.motion() instanceof Motion.Halt)) {
+            return Optional.empty();
+        }
+        Optional<Done> done = spent.stream()
+                .flatMap(file -> successIn(Fate.of(session.client(), file.action()))
+                        .filter(this::isRecent)
+                        .map(receipt -> new Done(file, receipt))
+                        .stream())
+                .findFirst();
+        done.ifPresent(_ -> home.say("An earlier command has done it."));
+        return done;
+    }
+
+    private boolean isClosed(Action action) {
+        Reading<NumberedAccount> now = session.read(new Query.OfNumber(action.signer(), action.number()));
+        return action.hasExpiredAt(now.block().timeMillis())
+                || now.value()
+                        .filter(signer -> signer.use() != UsedNumbers.Use.FREE)
+                        .isPresent();
+    }
+
+    private boolean isRecent(Receipt receipt) {
+        long now = Math.max(System.currentTimeMillis(), session.client().clock().newestBlockMillis());
+        return now - receipt.block().header().timeMillis() <= PendingFile.REPEATS_WITHIN.toMillis();
+    }
+}
