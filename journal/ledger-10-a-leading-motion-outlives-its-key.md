@@ -1,14 +1,19 @@
-# ledger-10: a recovery that already leads goes through, though a guardian has replaced the key that voted
+# ledger-10: a recovery that already led went through, though a guardian had replaced the key that voted
 
-Open. Found by a tester, who attacked the fix of ledger-4.
+Found by a tester, who attacked the fix of ledger-4. Twins: ledger-4.
 
-**How it shows.** A guardian's stolen key and a second guardian vote to hand an account to a thief. The first guardian replaces that key during the delay. If nobody votes again, the thief gets the
-account when the delay ends. Any vote ends that: the owner's halt, or the guardian's *withdraw*.
+**How it showed.** A guardian's stolen key and a second guardian voted to hand an account to a thief. The first guardian replaced that key during the delay. Unless somebody voted again, the thief got the account.
 
-**Cause.** A motion takes effect by the clock and by the ward's record alone, so that a client can prove it. Nothing leads from a guardian's account to its wards.
+**Cause.** A motion takes effect by the clock and by the ward's record alone, so that a client can prove it. Nothing led from a guardian's account to its wards.
 
-**What would mend it.** A guardian's account could list the wards on which it has a vote, and have those counted again when a key leaves. That changes the account's record, and must work with all
-memory spent, and when the key leaves by the clock. Or a recovery could take effect only by an action after the delay. Counting again at the new key's first action is not enough by itself:
-clients would already have been shown that key as the account's. Neither has been built.
+**Fix.** A guardian's record lists the wards on which it backs a motion. When one of its keys is lost, each delay that ran only by that key's vote stops. A key counts as lost as soon as a motion to remove it leads: that is always
+the work of an action, and waiting for the guardian's own delay would let the thief's, which began earlier, end first. Stopping starts no other motion and drops no vote, so it unlocks nothing and sets off no chain.
+Rejected: a recovery that needs an action after its delay, since ACCESS.md promises that it needs none.
 
-**Test.** `FormerTrusteesTest.evenWithoutWithdrawing`, expected to fail.
+Officers' motions do not wait, but the vote of a key that was about to be removed still helped to carry one; now it does not. Operators' approvals end in the action that replaces their key, and a proposal is counted when it is enacted (by reading).
+
+**Test.** `FormerTrusteesTest`: `evenWithoutWithdrawing`, which is the first case, `orWhoseOwnRecoveryHasOnlyBegun` and `anOfficersKeyThatIsAboutToBeRemovedCarriesNothing` failed before. The models of `RandomAccessTest` and `lab/outside` follow
+the rule, and the long run of the first checks that it reaches it.
+
+**Cost.** A format: flag 8 and a list in an account's record. A guardian backs motions on at most 32 accounts at once; halts are not limited. The list, of up to about 130 bytes, is charged to no budget, since a recovery must work with all memory spent.
+A guardian's vote reads those accounts, and so does the loss of a key. An honest guardian who changes keys stops a recovery that needed their vote.

@@ -96,31 +96,40 @@ const Membership: Codec<{ readonly space: bigint; readonly role: Role; readonly 
 const AccountFields = record({
   key: Key,
   coop: varint,
-  flags: where(varint, (flags) => flags < 8n, "an account has an unknown flag"),
+  flags: where(varint, (flags) => flags < 16n, "an account has an unknown flag"),
   balance: varint,
   used: Used,
   roles: list(Membership),
   usage: Usage,
   lines: LineChain,
 });
-const [STEWARD, FROZEN, EXTENDED] = [1n, 2n, 4n];
+const [STEWARD, FROZEN, EXTENDED, GUARDS] = [1n, 2n, 4n, 8n];
+const Wards = list(varint);
 
 /** `key` is only its first. `accessOf` says who may act for it. */
 export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
   readonly steward: boolean;
   readonly frozen: boolean;
   readonly extension?: Extension;
+  /** The accounts on which it may still back a motion as a guardian. */
+  readonly wards?: readonly bigint[];
 }
 
 export const Account: Codec<Account> = {
   read(reader) {
     const { flags, ...fields } = AccountFields.read(reader);
     const account = { ...fields, steward: (flags & STEWARD) > 0n, frozen: (flags & FROZEN) > 0n };
-    return flags & EXTENDED ? { ...account, extension: Extension.read(reader) } : account;
+    const extended = flags & EXTENDED ? { ...account, extension: Extension.read(reader) } : account;
+    return flags & GUARDS ? { ...extended, wards: Wards.read(reader) } : extended;
   },
-  encode({ steward, frozen, extension, ...fields }) {
-    const flags = (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n);
-    return concat(AccountFields.encode({ ...fields, flags }), ...(extension ? [Extension.encode(extension)] : []));
+  encode({ steward, frozen, extension, wards, ...fields }) {
+    const flags =
+      (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n) | (wards ? GUARDS : 0n);
+    return concat(
+      AccountFields.encode({ ...fields, flags }),
+      ...(extension ? [Extension.encode(extension)] : []),
+      ...(wards ? [Wards.encode(wards)] : []),
+    );
   },
 };
 

@@ -113,6 +113,7 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
       pending: { vote: 0n, due: TIME + 60_000n },
       mandates: [{ kind: "monthly", key: KEY.publicKey, name: "Rent", recipient: 2n, amount: 450n, nextMonth: 684n }],
     },
+    wards: [3n, 300n],
   } as const;
   const post = { space: 0n, author: 0n, time: TIME };
   const operators = roster.seats.map(({ id }) => ({

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,6 +16,7 @@ import java.util.Optional;
  * @param steward whether it may enrol members into its co-op
  * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
  * @param extended empty if it has one key and nothing else, so that such an account costs nothing more
+ * @param wards the accounts on which it may still back a motion as a guardian, so that the loss of its key can stop that motion
  */
 public record Account(
         PublicKey key,
@@ -26,11 +28,15 @@ public record Account(
         Roles roles,
         Usage usage,
         LineChain lines,
-        Optional<Access> extended)
+        Optional<Access> extended,
+        List<Long> wards)
         implements StateRecord {
+    public static final int MAX_WARDS = 32;
+
     private static final int STEWARD = 1;
     private static final int FROZEN = 2;
     private static final int EXTENDED = 4;
+    private static final int GUARDS = 8;
 
     public static Account member(PublicKey key, int coop, long balance) {
         return new Account(
@@ -43,7 +49,8 @@ public record Account(
                 Roles.NONE,
                 Usage.NONE,
                 LineChain.EMPTY,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
@@ -57,7 +64,8 @@ public record Account(
                 Roles.NONE,
                 Usage.NONE,
                 LineChain.EMPTY,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     public Optional<Role> roleIn(long space) {
@@ -78,41 +86,46 @@ public record Account(
 
     public Account withAccess(Access access) {
         Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
-        return new Account(access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept);
+        return new Account(
+                access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept, wards);
+    }
+
+    public Account withWards(List<Long> newWards) {
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended);
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended);
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards);
     }
 
     public Account withLines(LineChain newLines) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended);
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended, wards);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards);
     }
 
     public static Account decode(Decoder in) {
         PublicKey key = PublicKey.decode(in);
         int coop = in.varint(Integer.MAX_VALUE);
-        int flags = in.varint(STEWARD | FROZEN | EXTENDED);
+        int flags = in.varint(STEWARD | FROZEN | EXTENDED | GUARDS);
         return new Account(
                 key,
                 coop,
@@ -123,19 +136,26 @@ public record Account(
                 Roles.decode(in),
                 Usage.decode(in),
                 LineChain.decode(in),
-                (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty());
+                (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty(),
+                (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of());
     }
 
     @Override
     public void encode(Encoder out) {
         key.encode(out);
-        int flags = (steward ? STEWARD : 0) | (frozen ? FROZEN : 0) | (extended.isPresent() ? EXTENDED : 0);
+        int flags = (steward ? STEWARD : 0)
+                | (frozen ? FROZEN : 0)
+                | (extended.isPresent() ? EXTENDED : 0)
+                | (wards.isEmpty() ? 0 : GUARDS);
         used.encode(out.varint(coop).octet(flags).varint(balance));
         roles.encode(out);
         usage.encode(out);
         lines.encode(out);
         if (extended.isPresent()) {
             extended.get().encode(out);
+        }
+        if (!wards.isEmpty()) {
+            out.list(wards, (ward, into) -> into.varint(ward));
         }
     }
 }
