@@ -19,6 +19,5 @@ test("an invitation whose answer was lost is shown when it is made again", async
   await steward.submit({ "A new member's name": "Dana" }, "Make their link");
   const advice = await steward.page.getByText("Whoever opens this link first").innerText();
 
-  test.fail(true, "clients-60: the page keeps an invitation's key only in memory");
   expect(advice).toContain(`account ${accountName(opened)}.`);
 });

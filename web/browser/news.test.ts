@@ -1,9 +1,10 @@
 /** What the page says of payments rests on their lines. */
+import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 
-test("the page tells of payments only what their lines show", async ({ browser, network }) => {
+test("the page tells of payments only what their lines show", async ({ browser, network }, info) => {
   await network.commons("pay", "alice", "7", "--as", "carol");
   const alice = await Person.arrive(browser, network);
   const { page } = alice;
@@ -27,6 +28,16 @@ test("the page tells of payments only what their lines show", async ({ browser, 
   await page.context().setOffline(false);
   await expect(alice.statement).toHaveCount(3);
   await expect.soft(page.getByText("You have been paid")).toHaveText("You have been paid 100 credits.");
+
+  // Too many to fetch, and a payment among them hides some.
+  const rows = info.outputPath("rows.csv");
+  writeFileSync(rows, `account,credits\n${"0-98,1\n".repeat(850)}`);
+  await page.getByRole("button", { name: "Good" }).click();
+  await page.context().setOffline(true);
+  await network.commons("pay", "bob", "5", "--as", "alice");
+  await network.commons("pay", rows, "--as", "carol");
+  await page.context().setOffline(false);
+  await expect(page.getByText("You have been paid")).toHaveText(/paid (at least \d+|850) credits/);
 
   // One that waited may be found again a month later.
   await alice.pay("1-95", 1);

@@ -36,7 +36,10 @@ export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {
   acceptInvitation,
   attestName,
+  draftInvitation,
   formatLink,
+  InvitationDraft,
+  invitationOf,
   inviteMember,
   isNameOf,
   Link,

@@ -54,17 +54,21 @@ export function Balance({ session }: { session: Session }) {
 
 /** What the member must hear of, whatever they are looking at. */
 export function News({ session }: { session: Session }) {
-  const { arrived, access } = session;
+  const { arrived, mayBeMore, access } = session;
   return (
     <div role="status">
       {arrived.value > 0n && (
         <p class="notice good row">
-          <strong class="grow">You have been paid {credits(arrived.value)}.</strong>
+          <strong class="grow">
+            You have been paid {mayBeMore.value && "at least "}
+            {credits(arrived.value)}.
+          </strong>
           <button
             type="button"
             class="link"
             onClick={() => {
               arrived.value = 0n;
+              mayBeMore.value = false;
             }}
           >
             Good

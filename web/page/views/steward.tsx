@@ -1,5 +1,5 @@
 import { useSignal } from "@preact/signals";
-import { accountName, attestName, inviteMember, type Link, parseAccountName, parseKeyCode } from "../../src/index.ts";
+import { accountName, attestName, type Link, parseAccountName, parseKeyCode } from "../../src/index.ts";
 import { Card, Field, Focused, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { Code } from "./codes.tsx";
@@ -7,14 +7,16 @@ import { Code } from "./codes.tsx";
 type Fields = (name: string) => string;
 
 export function Steward({ session }: { session: Session }) {
-  const { member, connection, contacts } = session;
+  const { member, contacts } = session;
   const made = useSignal<{ link: Link; advice: string } | undefined>(undefined);
-  const invite = async (field: Fields) => {
-    const link = await inviteMember(member, field("name"), connection.nodes, { onSetback: connection.once.onSetback });
-    made.value = {
-      link,
-      advice: `Whoever opens this link first gets account ${accountName(link.account)}. Give it to ${field("name")} alone. It is not shown again.`,
-    };
+  const invite = (field: Fields) => {
+    const name = field("name");
+    return session.invitations.make(name, (link) => {
+      made.value = {
+        link,
+        advice: `Whoever opens this link first gets account ${accountName(link.account)}. Give it to ${name} alone. It is not shown again.`,
+      };
+    });
   };
   const attest = async (field: Fields) => {
     const account = parseAccountName(field("account"));

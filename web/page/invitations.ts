@@ -1,0 +1,58 @@
+import {
+  ACTION_LIFE_MILLIS,
+  ActionClosed,
+  decode,
+  draftInvitation,
+  fateOf,
+  fromHex,
+  InvitationDraft,
+  invitationOf,
+  type LinkOf,
+  type Member,
+  type Receipt,
+  toHex,
+} from "../src/index.ts";
+import type { Connection } from "./connection.ts";
+import { Shelf } from "./shelf.ts";
+
+/** An invitation is kept from before its account is opened until its link is shown, so making it again shows that link. */
+export class Invitations {
+  constructor(
+    private readonly connection: Connection,
+    private readonly steward: Member,
+    private readonly shelf: Shelf,
+  ) {}
+
+  async make(name: string, show: (link: LinkOf<"join">) => void): Promise<void> {
+    await Shelf.recover();
+    const stored = this.shelf.get(name);
+    const kept =
+      stored ?? toHex(InvitationDraft.encode(await draftInvitation(this.steward, name, this.connection.once)));
+    if (!stored && !(await this.shelf.keepFirst(name, kept))) {
+      throw new Error("Another tab is making a link for that name.");
+    }
+    const draft = decode(InvitationDraft, fromHex(kept));
+    const receipt = await this.#receiptOf(draft);
+    const isOpened = receipt?.inclusion.outcome.created !== undefined;
+    if (!isOpened) await this.shelf.discardIf(name, kept);
+    if (!isOpened && stored) return this.make(name, show);
+    if (!receipt) throw new Error("It lapsed, and no account was opened. It is safe to do it again.");
+    show(await invitationOf(this.steward, draft, receipt, this.connection.nodes));
+    await this.shelf.discardIf(name, kept);
+  }
+
+  /** None if it is proved that the action never takes a position. */
+  async #receiptOf({ action }: InvitationDraft): Promise<Receipt | undefined> {
+    const { client, once } = this.connection;
+    this.steward.reserve(action);
+    try {
+      return await client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, onSetback: once.onSetback });
+    } catch (error) {
+      if (!(error instanceof ActionClosed)) throw error;
+      if (error.how === "expired") return undefined;
+      const fate = await fateOf(client, action, once);
+      if (fate.kind === "open") throw error;
+      return fate.kind === "applied" ? fate.entry.receipt : undefined;
+    }
+  }
+}
