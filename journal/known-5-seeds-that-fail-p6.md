@@ -7,4 +7,9 @@ and took 20 to 30 s each among withholders, had the same 120 s as one.
 Now the first motion after the healing has those 120 s, each later one 60 s, and the nodes 60 s after the last. Members' actions get no more time. So a plan's length no longer counts against it, and a stall of 70 s, which could pass before, fails.
 `FailedSeedsTest.seed70105404ManyMotionsAmongWithholders` failed before and passes; `PatienceTest` shows the stall.
 
+**70110883: the system was.** A node never got its last page of older posts. Peers sent it at the 200 Mbit/s that they were told into links of 48, the queue of 1.3 MB overflowed, the link closed, and the next try went the same way.
+The seed had since come to pass by drift, but its plan failed under 18 of 30 other seeds. A real queue has 8 MB, so it would take several pages at once, and that was not tried.
+Now a peer whose link breaks within 5 s of a page gets its pages at a tenth of the rate for 10 s, in a lane of their own. All 30 pass. `ThinLinksTest.aPageThatBreaksTheLinkIsSentSlowlyNextTime` fails with the mutant `pages-never-slowed`.
+It costs a node that restarts while it fetches pages those 10 s. Slowing all pages would have let a liar do that by calling again.
+
 Seed 11024508, which journal 480 could not explain, was explained by the same review: a queued request counted no tries, so nobody but a liar was asked. `cd2571f7` mended that.

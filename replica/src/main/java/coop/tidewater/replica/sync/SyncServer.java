@@ -1,6 +1,7 @@
 package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
+import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -10,20 +11,27 @@ import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the peers that are catching up. */
 public final class SyncServer {
+    private record Reading(int peer, Message.Request request) {}
+
     /** The peers take turns in it, and the next answer is read only when the last has nearly left. */
     private final class Line {
         /** Each peer's requests, with when each was last made. One stays while it is answered, so a repeat adds nothing. */
         final SequencedMap<Integer, Map<Message.Request, Long>> turns = new LinkedHashMap<>();
 
         final Lane lane;
-        boolean isReading;
+
+        @Nullable
+        Reading reading;
+
         Runnable endTurn = () -> {};
 
         Line(Lane lane) {
@@ -31,7 +39,7 @@ public final class SyncServer {
         }
 
         void tick() {
-            if (isReading || turns.isEmpty() || sendQueue.waitingBytes(lane) >= Message.Slice.MAX_BYTES) {
+            if (reading != null || turns.isEmpty() || sendQueue.waitingBytes(lane) >= Message.Slice.MAX_BYTES) {
                 return;
             }
             endTurn.run();
@@ -41,7 +49,7 @@ public final class SyncServer {
                 turns.putLast(turn.getKey(), turn.getValue());
                 Message.Request oldest = turn.getValue().keySet().iterator().next();
                 endTurn = () -> turn.getValue().remove(oldest);
-                isReading = true;
+                reading = new Reading(turn.getKey(), oldest);
                 effects.serve(turn.getKey(), oldest);
             }
         }
@@ -51,6 +59,11 @@ public final class SyncServer {
     private final Clock clock;
     private final SendQueue sendQueue;
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
+
+    /** By peer, when it was last given a page, and when its link last broke just after one. */
+    private final Map<Integer, Long> pageMillis = new HashMap<>();
+
+    private final Map<Integer, Long> brokenMillis = new HashMap<>();
 
     public SyncServer(Effects effects, SendQueue sendQueue, Clock clock) {
         this.clock = clock;
@@ -68,13 +81,23 @@ public final class SyncServer {
         };
     }
 
-    private Line lineOf(Message.Request request) {
-        return lines.computeIfAbsent(laneOf(request), Line::new);
+    /**
+     * A page can fill the queue of a link that is thinner than this node was told, before any echo shows that. The link then closes,
+     * and would again at every try. Such a peer gets its pages slowly, in a lane of their own, so that a liar slows nobody else's.
+     */
+    private Line lineOf(int peer, Message.Request request) {
+        boolean isSlow = laneOf(request) == Lane.PAGES && isWithin(brokenMillis.get(peer), NEEDED_MILLIS);
+        return lines.computeIfAbsent(isSlow ? Lane.SLOW_PAGES : laneOf(request), Line::new);
+    }
+
+    private boolean isWithin(@Nullable Long sinceMillis, int millis) {
+        return sinceMillis != null && clock.nowMillis() - sinceMillis < millis;
     }
 
     /** Behind a thin link a peer would be sent ever more that it has since had from others, so what it has given up on is dropped. */
     public void receive(int peer, Message.Request request) {
-        Map<Message.Request, Long> waiting = lineOf(request).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
+        Map<Message.Request, Long> waiting =
+                lineOf(peer, request).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
         waiting.values().removeIf(askedMillis -> clock.nowMillis() - askedMillis > STALL_MILLIS);
         if (waiting.size() < 2 * DOWNLOADS_PER_PEER) {
             waiting.put(request, clock.nowMillis());
@@ -83,11 +106,21 @@ public final class SyncServer {
 
     public void disconnected(int peer) {
         lines.values().forEach(line -> line.turns.remove(peer));
+        if (isWithin(pageMillis.remove(peer), STALL_MILLIS)) {
+            brokenMillis.put(peer, clock.nowMillis());
+        }
     }
 
     public void served(int peer, List<Message.Slice> answer) {
-        Line line = lineOf(answer.getFirst().request());
-        line.isReading = false;
+        var read = new Reading(peer, answer.getFirst().request());
+        Line line = lines.values().stream()
+                .filter(each -> read.equals(each.reading))
+                .findFirst()
+                .orElseThrow();
+        line.reading = null;
+        if (laneOf(read.request) == Lane.PAGES) {
+            pageMillis.put(peer, clock.nowMillis());
+        }
         answer.forEach(slice -> sendQueue.sendLater(line.lane, peer, slice));
     }
 
