@@ -21,6 +21,7 @@ import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.RepeatLog;
 import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.host.TokenBucket;
 import java.util.ArrayList;
@@ -88,6 +89,9 @@ final class SimulatedApi {
     /** The API's threads know of the replica only what it has published, and it does so this often. */
     private static final long LOOK_MICROS = Micros.ofMillis(20);
 
+    /** An eighth of a real node's, since all of them share one heap. */
+    private static final long REPEAT_LOG_BYTES = 2 << 20;
+
     private final World world;
     private final Machine machine;
     private final ThreadPool apiThread;
@@ -99,6 +103,7 @@ final class SimulatedApi {
     private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
     private final List<Reader> heldReads = new ArrayList<>();
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
+    private final RepeatLog repeatLog;
     private final TokenBucket relayedBytes = new TokenBucket();
     private List<Integer> relays = List.of();
     private boolean isServing;
@@ -119,6 +124,7 @@ final class SimulatedApi {
         this.replicaThread = replicaThread;
         this.replica = replica;
         this.stages = stages;
+        this.repeatLog = new RepeatLog(REPEAT_LOG_BYTES, machine.id());
     }
 
     /** A refusal comes back as {@link ActionStatus.Open}. */
@@ -195,6 +201,7 @@ final class SimulatedApi {
                 coop,
                 population.sizeOf(coop),
                 isRepeat,
+                isRepeat && repeatLog.isOverdue(action.toItem(), machine.nowMillis(), admission),
                 0);
     }
 

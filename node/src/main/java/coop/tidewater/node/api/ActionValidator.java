@@ -66,6 +66,7 @@ final class ActionValidator {
                         coop.coop(),
                         coop.weight(),
                         submit.isRepeat(),
+                        ticket.isOverdue(),
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ticket.arrivalNanos()));
                 Optional<Response> answer = answerAtOnce(action, incoming);
                 // A node that lags passes actions on, but says nothing that rests on its old state.

@@ -40,6 +40,11 @@ public record ApiBudget(
         return of(Long.MAX_VALUE, () -> 0, () -> false);
     }
 
+    /** Beside that memory. It has an entry for each action that six full mempools hold. */
+    long repeatLogBytes() {
+        return memoryBytes / 32;
+    }
+
     /** The part of the memory that actions may fill while they wait for their receipts. */
     public long mempoolBytes() {
         return memoryBytes / 4 * 3;

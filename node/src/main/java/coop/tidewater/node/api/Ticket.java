@@ -6,8 +6,16 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
 
-/** A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once. */
-record Ticket(Asker caller, long tag, Request request, long arrivalNanos) {
+/**
+ * A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once.
+ *
+ * @param isOverdue it is a repeat that is owed what a first copy gets
+ */
+record Ticket(Asker caller, long tag, Request request, long arrivalNanos, boolean isOverdue) {
+    Ticket(Asker caller, long tag, Request request, long arrivalNanos) {
+        this(caller, tag, request, arrivalNanos, false);
+    }
+
     /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
     void acknowledge() {
         caller.acknowledge(this);

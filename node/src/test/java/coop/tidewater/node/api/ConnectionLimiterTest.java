@@ -30,7 +30,7 @@ class ConnectionLimiterTest {
 
     private Caller newCaller() {
         var channel = new EmbeddedChannel();
-        var services = new Caller.Services(null, null, limiter, null, null, null, null, null, null, null);
+        var services = new Caller.Services(null, null, limiter, null, null, null, null, null, null, null, null);
         var caller = new Caller(channel, limiter.sourceAt(InetAddress.getLoopbackAddress()), services);
         channel.pipeline().addLast(caller.socket());
         return caller;

@@ -270,8 +270,8 @@ class PendingActionsTest {
 
     @Test
     void whoeverIsOverItsShareIsRefusedBeforeItsSignatureIsChecked() throws Exception {
-        node.admission =
-                new AdmissionPolicy(Submission.TAKEN, false, Map.of(), Map.of(0L, AdmissionPolicy.Pressure.FULL));
+        node.admission = new AdmissionPolicy(
+                Submission.TAKEN, Long.MAX_VALUE, Map.of(), Map.of(0L, AdmissionPolicy.Pressure.FULL));
         Action unsigned = Action.create(
                 node.network, 0, KEY.publicKey(), 0, 0, new Operation.Transfer(1, 1), _ -> KEY.sign(new byte[1]));
 

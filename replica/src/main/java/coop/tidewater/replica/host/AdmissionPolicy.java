@@ -1,5 +1,6 @@
 package coop.tidewater.replica.host;
 
+import coop.tidewater.replica.Tuning;
 import java.util.Map;
 
 /**
@@ -8,12 +9,13 @@ import java.util.Map;
  * have another refused.
  *
  * @param node {@link Submission#TAKEN}, unless the node takes nobody's actions
- * @param isSwamped the network is overloaded, and either its events are full or first copies have waited long, so every repeat is refused
+ * @param patienceMillis by when a first copy, at whatever node, should have had its turn. See {@link RepeatLog}
  * @param accounts if an account is here, it has a line of its own, and only a full co-op can overrule that
  */
 public record AdmissionPolicy(
-        Submission node, boolean isSwamped, Map<Integer, Pressure> coops, Map<Long, Pressure> accounts) {
-    public static final AdmissionPolicy OPEN = new AdmissionPolicy(Submission.TAKEN, false, Map.of(), Map.of());
+        Submission node, long patienceMillis, Map<Integer, Pressure> coops, Map<Long, Pressure> accounts) {
+    public static final AdmissionPolicy OPEN =
+            new AdmissionPolicy(Submission.TAKEN, Tuning.PATIENCE_MILLIS, Map.of(), Map.of());
 
     public enum Pressure {
         NONE,
@@ -33,14 +35,11 @@ public record AdmissionPolicy(
         if (node != Submission.TAKEN) {
             return node;
         }
-        if (isSwamped && action.isRepeat()) {
-            return Submission.OVERLOADED;
-        }
         Pressure coop = coops.getOrDefault(action.coop(), Pressure.NONE);
         Pressure own = accounts.get(action.account());
         boolean isOwn = own != null && coop != Pressure.FULL;
         Pressure pressure = own != null && isOwn ? own : coop;
-        if (pressure == Pressure.FULL || (pressure == Pressure.LATE && action.isRepeat())) {
+        if (pressure == Pressure.FULL || (pressure == Pressure.LATE && action.isRepeat() && !action.isOverdue())) {
             return isOwn ? Submission.OVER_SHARE : Submission.OVERLOADED;
         }
         return Submission.TAKEN;
@@ -48,6 +47,6 @@ public record AdmissionPolicy(
 
     /** The same, unless the node as a whole has a reason to refuse. */
     public AdmissionPolicy unless(Submission state) {
-        return state == Submission.TAKEN ? this : new AdmissionPolicy(state, isSwamped, coops, accounts);
+        return state == Submission.TAKEN ? this : new AdmissionPolicy(state, patienceMillis, coops, accounts);
     }
 }

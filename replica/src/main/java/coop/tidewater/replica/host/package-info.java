@@ -3,7 +3,7 @@
  *
  * <pre>
  * At the start       Start, ReplicaSettings, Pace, ReplayLimit, Clock, Signer
- * Clients' actions   IncomingAction, AdmissionPolicy, Submission
+ * Clients' actions   IncomingAction, AdmissionPolicy, RepeatLog, Submission
  * Reports            Progress, Counters
  * Shared tools       Durability, SignatureChecks, Tempo, FairQueue, FairShare, TokenBucket
  * </pre>

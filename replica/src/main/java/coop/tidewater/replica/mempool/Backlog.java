@@ -2,6 +2,7 @@ package coop.tidewater.replica.mempool;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
+import static coop.tidewater.replica.Tuning.PATIENCE_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 
 import coop.tidewater.replica.host.AdmissionPolicy;
@@ -135,30 +136,39 @@ final class Backlog {
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
     void review(long nowMillis, ReleaseWindow.Load load) {
+        List<Outgoing> heads = lines.heads();
+        long waitedMillis = heads.stream()
+                .filter(head -> !head.isBulk)
+                .mapToLong(head -> nowMillis - head.queuedMillis + head.action.waitedMillis())
+                .max()
+                .orElse(0);
+        long oldestMillis = isEmpty() ? 0 : Math.max(waitedMillis, nowMillis - byAge.getFirst().queuedMillis);
+        long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
+        window.steer(nowMillis, load, waitedMillis, heldBytes, spanMillis);
+        boolean isSwamped = window.isLimited() && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
+
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();
         var accounts = new HashMap<Long, Pressure>();
-        long waitedMillis = 0;
-        for (Outgoing head : lines.heads()) {
+        for (Outgoing head : heads) {
             IncomingAction action = head.action;
-            Pressure pressure = nowMillis - head.queuedMillis > LATE_MILLIS ? Pressure.LATE : Pressure.NONE;
+            // In a storm of retries a line of repeats is refilled only once it is empty, so it takes in no more than
+            // its share lets out.
+            boolean isLate = nowMillis - head.queuedMillis > LATE_MILLIS || (isSwamped && action.isRepeat());
+            Pressure pressure = isLate ? Pressure.LATE : Pressure.NONE;
             if (head.isBulk) {
                 long roomBytes = freeBytes - costByCoop.getOrDefault(action.coop(), 0L);
                 boolean isFull = costByAccount.getOrDefault(action.account(), 0L) >= roomBytes;
                 accounts.merge(action.account(), isFull ? Pressure.FULL : pressure, Pressure::max);
             } else {
-                waitedMillis = Math.max(waitedMillis, nowMillis - head.queuedMillis + action.waitedMillis());
                 coops.merge(action.coop(), pressure, Pressure::max);
             }
         }
         costByCoop.forEach(
                 (coop, held) -> coops.merge(coop, held >= freeBytes ? Pressure.FULL : Pressure.NONE, Pressure::max));
         coops.values().removeIf(Pressure.NONE::equals);
-        long oldestMillis = isEmpty() ? 0 : Math.max(waitedMillis, nowMillis - byAge.getFirst().queuedMillis);
-        long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
-        window.steer(nowMillis, load, waitedMillis, heldBytes, spanMillis);
-        boolean isSwamped = window.isLimited() && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
+        long patienceMillis = PATIENCE_MILLIS + load.lagMillis() + Math.max(oldestMillis, doorMillis);
         admission = new AdmissionPolicy(
-                freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, isSwamped, coops, accounts);
+                freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, patienceMillis, coops, accounts);
     }
 }

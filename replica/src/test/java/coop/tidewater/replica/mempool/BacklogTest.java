@@ -58,14 +58,41 @@ class BacklogTest {
     }
 
     @Test
-    void everyRepeatIsRefusedOnlyWhileTheLedgersLagAndFirstCopiesHaveWaitedLong() {
+    void aLineOfRepeatsIsShutAtOnceOnlyWhileTheLedgersLagAndFirstCopiesHaveWaitedLong() {
         offer(action(1, 1, PAYMENT_BYTES, false));
+        backlog.add(action(3, 0, PAYMENT_BYTES, true), 3_000);
         backlog.review(3_000, lagging(0));
         assertThat(refusedOf(1, 2, true)).isZero();
 
         backlog.review(3_050, lagging(1_000));
         assertThat(refusedOf(1, 2, true)).isOne();
         assertThat(refusedOf(1, 2, false)).isZero();
+    }
+
+    /** The first copies wait elsewhere, so these co-ops have no line here. Ten repeats come for each action that leaves. */
+    @Test
+    void aStormOfRepeatsIsTakenOnlyAsFastAsItsSmallShareLeaves() {
+        IntStream.range(0, 4_000).forEach(account -> backlog.add(action(account, 0, PAYMENT_BYTES, false), 0));
+        int[] takenByCoop = new int[100];
+        int left = 0;
+        for (nowMillis = 2_000; nowMillis < 62_000; nowMillis += 50) {
+            backlog.review(nowMillis, lagging(900));
+            for (int copy = 0; copy < 110; copy++) {
+                int coop = copy < 10 ? 0 : 1 + random.nextInt(99);
+                IncomingAction action = action(random.nextLong(), coop, PAYMENT_BYTES, coop > 0);
+                if (backlog.admission().judge(action) == Submission.TAKEN) {
+                    backlog.add(action, nowMillis);
+                    takenByCoop[coop]++;
+                }
+            }
+            for (int place = 0; place < 10; place++, left++) {
+                backlog.settled(next());
+            }
+        }
+
+        assertThat(takenByCoop[0]).as("first copies").isEqualTo(left);
+        assertThat(takenByCoop).doesNotContain(0);
+        assertThat(IntStream.of(takenByCoop).skip(1).sum()).isLessThan(left / 5);
     }
 
     @Test
