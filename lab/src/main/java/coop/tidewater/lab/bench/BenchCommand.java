@@ -1,11 +1,13 @@
 package coop.tidewater.lab.bench;
 
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Outage;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.ClientOption;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.played.PlayedNodes;
 import coop.tidewater.lab.report.ShareRecord;
@@ -153,25 +155,28 @@ public final class BenchCommand implements Callable<Integer> {
                     throw new IllegalStateException("nodes " + unready + " did not start to serve");
                 }
             }
+            List<Endpoint> nodes =
+                    network.endpoints().stream().map(NodeAccess::forClients).toList();
             if (network.archives().isPresent()) {
-                network.archives()
-                        .get()
-                        .start(
-                                genesis.hash(),
-                                network.endpoints().stream()
-                                        .map(NodeAccess::forClients)
-                                        .toList());
+                network.archives().get().start(genesis.hash(), nodes);
             }
             RunClock clock = RunClock.startingAt(Instant.now().plus(countdown));
             hasAbuseBegun = () -> clock.seconds() >= plan.workload().abuseSeconds();
             Timeline timeline = Timeline.of(plan);
             var faults = new FutureTask<>(() -> saboteur.follow(timeline, clock));
             Thread.ofPlatform().name("faults").daemon().start(faults);
-            try {
+            try (ArchiveProgress watch = network.archives()
+                    .map(archives -> archives.watch(genesis.hash(), nodes, clock))
+                    .orElse(null)) {
                 output.progress("running for %.0f s".formatted(plan.workload().seconds()));
                 List<Performance> performances = clients.each((machine, _) -> machine.drive(clock));
                 Saboteur.Deeds deeds = faults.get();
                 deeds.operatorsReceipts().forEach(clients.all().getFirst()::alsoHold);
+                if (watch != null) {
+                    output.progress("waiting for the archives");
+                    int laggards = watch.finish(findings).size();
+                    performances.getFirst().tally().counts().put(Tally.ARCHIVES_BEHIND, (long) laggards);
+                }
                 network.archives().ifPresent(archives -> {
                     archives.stopFollowing().forEach(clients.all().getFirst()::alsoExpect);
                     output.progress("the archives hold " + archives.held());

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -39,7 +40,8 @@ final class BooksAudit {
         this.findings = findings;
     }
 
-    static void run(Hash network, List<Endpoint> nodes, long position, BooksCheck check, Findings findings) {
+    /** Returns how many of the receipts came from blocks that no node keeps, and so from an archive. */
+    static long run(Hash network, List<Endpoint> nodes, long position, BooksCheck check, Findings findings) {
         var clients = new ArrayList<LedgerClient>();
         try {
             while (clients.size() < Math.min(MAX_CLIENTS, nodes.size())) {
@@ -49,18 +51,36 @@ final class BooksAudit {
                 clients.getLast().haveSeen(position);
             }
             var audit = new BooksAudit(clients, findings);
+            long firstKept = firstKeptPosition(clients.getFirst());
+            var fromArchives = new AtomicLong();
             audit.each(
                     check.receiptsToFetch(),
                     drawn -> "the receipt at position " + drawn.placement().position(),
-                    (client, drawn) -> check.fetched(drawn, Fate.of(client, drawn.action())));
+                    (client, drawn) -> {
+                        check.fetched(drawn, Fate.of(client, drawn.action()));
+                        fromArchives.addAndGet(drawn.placement().position() < firstKept ? 1 : 0);
+                    });
             audit.each(
                     check.accountsToFetch(),
                     account -> "the statement of account " + account,
                     (client, account) ->
                             check.fetched(account, statementOf(client, account).entries()));
+            return fromArchives.get();
         } finally {
             clients.forEach(LedgerClient::close);
         }
+    }
+
+    /** A node that does not say is taken to keep everything. */
+    private static long firstKeptPosition(LedgerClient client) {
+        return client.nodes().stream()
+                .mapToLong(node -> NodeAudit.orEmpty(node.firstKeptBlock(1))
+                        .join()
+                        .flatMap(Function.identity())
+                        .map(block -> block.header().firstPosition())
+                        .orElse(0L))
+                .min()
+                .orElse(0);
     }
 
     private static Statement statementOf(LedgerClient client, int account) {

@@ -21,6 +21,7 @@ import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
+import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.crowd.Variation;
 import coop.tidewater.lab.device.DeviceRequest;
 import coop.tidewater.lab.device.Devices;
@@ -112,7 +113,8 @@ final class ClientMachine implements AutoCloseable {
                 network,
                 ActionSigner.of(plan.cast(), network),
                 Variation.of(client));
-        driver = new Driver(stage, connections, devices, history);
+        driver = new Driver(
+                stage, connections, devices, history, Runtime.getRuntime().maxMemory() / 2 / sharesInProcess);
         watch = new NodeWatch(plan, new NodeCheck(findings));
     }
 
@@ -177,7 +179,7 @@ final class ClientMachine implements AutoCloseable {
                 connections.opened() + devices.map(Devices::connectionsOpened).orElse(0L);
         devices.ifPresent(Devices::close);
         OrderCheck check = new OrderCheck(history, findings);
-        ShareRecord.Order order = checkOrder(check, outages);
+        ShareRecord.Order order = checkOrder(check, outages, performance.tally());
         watch.finish();
         return new ShareRecord(
                 plan.networkName(),
@@ -248,7 +250,8 @@ final class ClientMachine implements AutoCloseable {
         return asked.response().handle((response, _) -> response != null);
     }
 
-    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages) throws InterruptedException {
+    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages, Tally tally)
+            throws InterruptedException {
         NodeAudit audit = new NodeAudit(stage, connections, findings);
         long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
         List<Integer> current = audit.awaitNodesAt(finalPosition);
@@ -286,7 +289,10 @@ final class ClientMachine implements AutoCloseable {
                     .filter(node -> !connections.isPlayed(node))
                     .map(node -> endpoints.get(node).forClients())
                     .toList();
-            BooksAudit.run(stage.network(), real, chain.tip().position(), books, findings);
+            tally.counts()
+                    .put(
+                            Tally.RECEIPTS_FROM_ARCHIVES,
+                            BooksAudit.run(stage.network(), real, chain.tip().position(), books, findings));
         }
         return new ShareRecord.Order(chain.tip().position(), chain.derived(), check.recognised(), order.landmarks());
     }

@@ -2,6 +2,8 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.lab.check.ArchiveCheck;
+import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
@@ -66,6 +68,14 @@ final class LocalArchives implements AutoCloseable {
                     LedgerClient.of(network, inItsOrder, Archiver.PATIENCE),
                     Optional.of(attester)));
         }
+    }
+
+    ArchiveProgress watch(Hash network, List<Endpoint> nodes, RunClock clock) {
+        return new ArchiveProgress(
+                LedgerClient.of(network, nodes, Archiver.PATIENCE),
+                new ArchiveCheck(this::held),
+                clock,
+                plan.workload().seconds());
     }
 
     /** From now on they only serve what they hold, so that the order stands still. Gives the ids of all that they have signed. */

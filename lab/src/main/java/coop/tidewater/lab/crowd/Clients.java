@@ -20,13 +20,21 @@ public final class Clients {
     private final List<PayRun> payRuns = new ArrayList<>();
     private final long[] probesSigned;
 
-    /** The pay runs are scheduled at once. */
     public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history) {
+        this(stage, timers, nodes, history, Integer.MAX_VALUE);
+    }
+
+    /**
+     * The pay runs are scheduled at once.
+     *
+     * @param mostOpen a request that falls due while so many are open is given up unsent
+     */
+    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, int mostOpen) {
         this.stage = stage;
         this.timers = timers;
         tally = Tally.empty(stage.workload());
         recorder = new Recorder(stage, timers, nodes, tally, history);
-        errands = new Errands(stage, timers, tally);
+        errands = new Errands(stage, timers, tally, mostOpen);
         crowd = new Crowd(stage, timers, recorder, errands, tally);
         probesSigned = new long[stage.nodes()];
         List<Workload.Batch> batches = stage.workload().batches();

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Starts each {@link Errand} as the run's kind of client would, and knows how many are open. */
+/** Starts each {@link Errand} as the run's kind of client would, and bounds how many are open, and their calls. */
 final class Errands {
     private final Stage stage;
     private final Timers timers;
@@ -18,9 +18,14 @@ final class Errands {
     /** What each account's own device has learnt. */
     private final Map<Long, FailoverPolicy> policies = new HashMap<>();
 
+    private final int mostOpen;
     private int open;
 
-    Errands(Stage stage, Timers timers, Tally tally) {
+    /** Until a call's answer has been heard it takes memory, even if its errand is over. */
+    private long openCalls;
+
+    Errands(Stage stage, Timers timers, Tally tally, int mostOpen) {
+        this.mostOpen = mostOpen;
         this.stage = stage;
         this.timers = timers;
         this.tally = tally;
@@ -36,6 +41,11 @@ final class Errands {
     }
 
     void start(Pursuit pursuit, double giveUpSeconds, Errand.Task task) {
+        if (open >= mostOpen || openCalls >= 2L * mostOpen) {
+            // Not from within the call, as no other end comes.
+            timers.at(timers.seconds(), () -> task.gaveUp(Tally.UNSENT));
+            return;
+        }
         open++;
         new Errand(this, timers, pursuit, task, giveUpSeconds).poll();
     }
@@ -51,13 +61,30 @@ final class Errands {
         return open;
     }
 
+    /** Retries get only the room that is left when each open errand has one call. */
+    boolean mayRetry() {
+        boolean hasRoom = openCalls < (long) open + mostOpen / 2;
+        if (!hasRoom) {
+            tally.count(Tally.RETRIES_WITHHELD);
+        }
+        return hasRoom;
+    }
+
+    void called() {
+        openCalls++;
+    }
+
+    void callEnded() {
+        openCalls--;
+    }
+
     void retried() {
-        tally.count("retries");
+        tally.count(Tally.RETRIES);
     }
 
     void woke(double lateSeconds) {
         if (lateSeconds > 1) {
-            tally.count("retries over a second late");
+            tally.count(Tally.RETRIES_LATE);
         }
     }
 

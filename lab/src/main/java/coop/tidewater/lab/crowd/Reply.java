@@ -20,6 +20,9 @@ public sealed interface Reply {
     /** The node says that it has taken the action. */
     record Taken() implements Reply {}
 
+    /** No node's: the runner will hear no more of this call, since a device has hung up, or a played node has its like already. */
+    record Dropped() implements Reply {}
+
     /** Proof that the action's number is used, by itself or by another. */
     record Closed() implements Reply {}
 

@@ -34,6 +34,19 @@ public record Tally(
     /** Counts each action of the mix or of a batch once, however often it was refused. */
     public static final String REFUSED_FOR_QUOTA = "refused for quota";
 
+    /** Requests that the runner gave up unsent, and retries that it put off, to stay within its memory. */
+    public static final String UNSENT = "requests that the runner had no room for";
+
+    public static final String RETRIES_WITHHELD = "retries that the runner had no room for";
+    public static final String RETRIES = "retries";
+    public static final String RETRIES_LATE = "retries over a second late";
+
+    /** Only a run with archives has this one. */
+    public static final String ARCHIVES_BEHIND = "archives over a minute behind when the load ended";
+
+    /** Of the receipts that were fetched again for P8, those whose blocks no node kept. */
+    public static final String RECEIPTS_FROM_ARCHIVES = "old receipts that only archives had";
+
     public static Tally empty(Workload workload) {
         int phases = workload.phases().size();
         return new Tally(

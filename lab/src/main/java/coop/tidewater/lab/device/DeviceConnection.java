@@ -109,6 +109,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange != null && exchange.request().equals(request)) {
             exchange.timeout().cancel(false);
             exchange = null;
+            request.response().cancel(false);
             close();
         }
     }

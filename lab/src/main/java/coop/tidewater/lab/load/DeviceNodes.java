@@ -54,7 +54,10 @@ final class DeviceNodes implements NodeApi {
         } else {
             // Played nodes lose nothing, and would carry a copy that real ones have seen in an event. So it is only
             // acknowledged.
-            loop.at(loop.seconds(), () -> listener.hear(new Reply.Taken(), node, loop.seconds()));
+            loop.at(loop.seconds(), () -> {
+                listener.hear(new Reply.Taken(), node, loop.seconds());
+                listener.hear(new Reply.Dropped(), node, loop.seconds());
+            });
         }
     }
 

@@ -33,6 +33,9 @@ public final class Driver implements AutoCloseable {
     private static final double PROGRESS_PERIOD_SECONDS = 10;
     private static final int MAX_SIGNERS = 4;
 
+    /** With its action, its timer and the calls that it may have open. */
+    private static final int OPEN_REQUEST_BYTES = 1_500;
+
     private record FaultProbe(int fault, Probe probe) {
         Performance.Comeback comeback() {
             return new Performance.Comeback(fault, probe.node(), probe.servedSeconds());
@@ -47,8 +50,12 @@ public final class Driver implements AutoCloseable {
             Math.min(MAX_SIGNERS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("signer-", 0).daemon().factory());
     private final Prompter prompter;
+    private final int mostOpen;
 
-    public Driver(Stage stage, Connections connections, Optional<Devices> devices, ClientHistory history) {
+    /** @param memoryBytes for the requests that are open */
+    public Driver(
+            Stage stage, Connections connections, Optional<Devices> devices, ClientHistory history, long memoryBytes) {
+        this.mostOpen = (int) Math.min(Integer.MAX_VALUE, memoryBytes / OPEN_REQUEST_BYTES);
         this.devices = devices;
         this.stage = stage;
         this.history = history;
@@ -68,7 +75,7 @@ public final class Driver implements AutoCloseable {
         var shared = new SocketNodes(connections, loop);
         Optional<DeviceNodes> withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
         NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
-        Clients clients = new Clients(stage, loop, nodes, history);
+        Clients clients = new Clients(stage, loop, nodes, history, mostOpen);
         List<FaultProbe> probes = probes(faults, clients, onServed);
         reportProgress(loop, clients.tally(), PROGRESS_PERIOD_SECONDS, progress);
 
@@ -79,8 +86,8 @@ public final class Driver implements AutoCloseable {
         boolean isOver = false;
         while (!isOver) {
             double now = clock.seconds();
-            prompter.prompt(now, clients::perform);
-            if (loop.turn()) {
+            boolean isPrompted = prompter.prompt(now, clients::perform);
+            if (loop.turn() && isPrompted) {
                 boolean isDrained = now > drainEnd || clients.areDone();
                 boolean areAllBack = now > faultsEnd + COMEBACK_PATIENCE_SECONDS
                         || probes.stream().allMatch(each -> each.probe().isOver());
@@ -127,7 +134,7 @@ public final class Driver implements AutoCloseable {
                             seconds,
                             waits.receipted(),
                             waits.givenUp(),
-                            tally.counts().getOrDefault("retries", 0L),
+                            tally.counts().getOrDefault(Tally.RETRIES, 0L),
                             waits.millisAt(99)));
             reportProgress(loop, tally, seconds + PROGRESS_PERIOD_SECONDS, progress);
         });

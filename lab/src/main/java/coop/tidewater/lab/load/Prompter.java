@@ -54,14 +54,18 @@ final class Prompter implements AutoCloseable {
         pages.forEach(CompletableFuture::join);
     }
 
-    /** Never waits: cues that are not signed yet come late, and their lateness is measured. */
-    void prompt(double nowSeconds, Consumer<Cue> perform) {
-        while (!page.isEmpty() || takePage()) {
-            if (page.element().due().seconds() > nowSeconds) {
-                return;
+    /**
+     * Says whether that was all. Never waits: cues that are not signed yet come late, and their lateness is measured. A loop that has
+     * fallen behind must hear answers faster than it sends, or it would only pile them up, and never get to its timers.
+     */
+    boolean prompt(double nowSeconds, Consumer<Cue> perform) {
+        for (int count = 0; count < PAGE_CUES; count++) {
+            if ((page.isEmpty() && !takePage()) || page.element().due().seconds() > nowSeconds) {
+                return true;
             }
             perform.accept(page.remove());
         }
+        return false;
     }
 
     boolean isFinished() {

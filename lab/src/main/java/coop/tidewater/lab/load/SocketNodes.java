@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -39,7 +40,7 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
     /** @param asReply may find that the answer fails its checks */
     <T> void tell(CompletableFuture<T> request, Function<T, Reply> asReply, int node, Listener listener) {
         var _ = request.handle((value, failure) -> {
-            tell(failure == null ? checked(value, asReply) : replyFor((LedgerException) failure), node, listener);
+            tell(failure == null ? checked(value, asReply) : replyFor(failure), node, listener);
             return null;
         });
     }
@@ -68,11 +69,12 @@ record SocketNodes(Connections connections, Loop loop) implements NodeApi {
         }
     }
 
-    private static Reply replyFor(LedgerException failure) {
+    private static Reply replyFor(Throwable failure) {
         return switch (failure) {
             case ActionClosedException _ -> new Reply.Closed();
             case StaleAnswerException stale -> new Reply.Stale(stale.position());
-            default -> new Reply.Failed(failure.problem());
+            case CancellationException _ -> new Reply.Dropped();
+            default -> new Reply.Failed(((LedgerException) failure).problem());
         };
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.report;
 
 import coop.tidewater.lab.check.Violation;
+import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.report.Report.Percentiles;
 import coop.tidewater.lab.report.Report.Spread;
 import java.util.ArrayList;
@@ -93,33 +94,64 @@ public final class ReportText {
         List<String> broken = report.violations().stream()
                 .map(violation -> violation.promise().label())
                 .toList();
+        List<String> shortfalls = shortfalls(report);
+        if (!shortfalls.isEmpty()) {
+            line("The runner was a bottleneck: %s.", String.join("; ", shortfalls));
+        }
         line(
-                "%,d of %,d receipted, %,d given up; p50 %.1f ms, p99 %.1f ms; %s",
+                "%,d of %,d receipted, %,d given up; p50 %.1f ms, p99 %.1f ms%s; %s",
                 report.receipted(),
                 report.offered(),
                 report.givenUp(),
                 report.waitMs().p50(),
                 report.waitMs().p99(),
+                shortfalls.isEmpty() ? "" : ", with the runner a bottleneck",
                 broken.isEmpty() ? verdictIfNoneIsBroken(report) : "BROKEN: " + String.join(", ", broken));
     }
 
     /** An outage may outlast a client's patience and break no promise, but that is not to be taken for a good run. */
     private static String verdictIfNoneIsBroken(Report report) {
+        var flaws = new ArrayList<String>();
         long unpaid = report.batches().stream()
                 .mapToLong(batch -> batch.payees() - batch.paid())
                 .sum();
-        if (report.givenUp() + report.readsGivenUp() + unpaid == 0) {
-            return "every promise kept";
+        if (report.givenUp() + report.readsGivenUp() + unpaid > 0) {
+            flaws.add(String.format(
+                    Locale.ROOT,
+                    "UNSERVED: %,d actions, %,d reads, %,d payees",
+                    report.givenUp(),
+                    report.readsGivenUp(),
+                    unpaid));
         }
-        String unserved = String.format(
-                Locale.ROOT,
-                "no wrong answer, but UNSERVED: %,d actions, %,d reads, %,d payees",
-                report.givenUp(),
-                report.readsGivenUp(),
-                unpaid);
-        return report.generatorLatenessMs().p99() > 1_000
-                ? unserved + "; the runner itself was over a second late"
-                : unserved;
+        if (count(report, Tally.ARCHIVES_BEHIND) > 0) {
+            flaws.add("BEHIND: " + count(report, Tally.ARCHIVES_BEHIND)
+                    + " archives, by over a minute when the load ended");
+        }
+        if (report.counts().containsKey(Tally.ARCHIVES_BEHIND) && count(report, Tally.RECEIPTS_FROM_ARCHIVES) == 0) {
+            flaws.add("UNTESTED: P8 read no receipt from an archive");
+        }
+        return flaws.isEmpty() ? "every promise kept" : "no wrong answer, but " + String.join("; ", flaws);
+    }
+
+    /** The ways in which the runner did not play the workload as it is written. */
+    private static List<String> shortfalls(Report report) {
+        var shortfalls = new ArrayList<String>();
+        if (report.generatorLatenessMs().p99() > 1_000) {
+            shortfalls.add("over 1% of its requests were first sent over a second late");
+        }
+        if (count(report, Tally.RETRIES_LATE) > Math.max(count(report, Tally.RETRIES), report.offered()) / 100) {
+            shortfalls.add(String.format(Locale.ROOT, "%,d %s", count(report, Tally.RETRIES_LATE), Tally.RETRIES_LATE));
+        }
+        for (String lack : List.of(Tally.RETRIES_WITHHELD, Tally.UNSENT)) {
+            if (count(report, lack) > 0) {
+                shortfalls.add(String.format(Locale.ROOT, "%,d %s", count(report, lack), lack));
+            }
+        }
+        return shortfalls;
+    }
+
+    private static long count(Report report, String what) {
+        return report.counts().getOrDefault(what, 0L);
     }
 
     private void row(String label, String format, Object... values) {
