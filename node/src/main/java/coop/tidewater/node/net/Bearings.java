@@ -9,11 +9,15 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 
@@ -29,12 +33,27 @@ final class Bearings {
     private static final int MAX_GUIDES = 4;
     private static final int MAX_SLICES = Link.MAX_FRAME_BYTES / Message.Slice.MAX_BYTES;
 
+    /** Beyond this it begins to count them anew. */
+    private static final int MAX_PREFIXES = 65_536;
+
+    /** Each kind has places of its own, or whoever calls most often would have them all. */
+    private enum Origin {
+        OUR_CALL,
+        NEW_PREFIX,
+        KNOWN_PREFIX
+    }
+
     private final Mesh mesh;
     private final Hash network;
     private final EventLoop loop;
     private final Executor checks;
     private final Map<Link, List<Message.Slice>> answers = new HashMap<>();
     private final Map<Link, Future<?>> deadlines = new HashMap<>();
+    private final Map<Link, Origin> origins = new HashMap<>();
+
+    /** Those that have had a place since the node last had enough peers. */
+    private final Set<AddressPrefix> prefixes = new HashSet<>();
+
     private volatile boolean hasEnoughPeers;
     private volatile long hadEnoughPeersNanos = System.nanoTime();
 
@@ -48,6 +67,7 @@ final class Bearings {
     void countPeers(int peers) {
         if (hasEnoughPeers) {
             hadEnoughPeersNanos = System.nanoTime();
+            prefixes.clear();
         }
         hasEnoughPeers = peers + 1 >= mesh.roster().supermajority();
     }
@@ -58,9 +78,21 @@ final class Bearings {
 
     /** Whether this stranger is taken as a guide. */
     boolean consults(Link stranger) {
-        if (!isLost() || deadlines.size() >= MAX_GUIDES) {
+        if (!isLost() || !(stranger.remoteAddress() instanceof InetSocketAddress remote)) {
             return false;
         }
+        var prefix = AddressPrefix.of(remote.getAddress());
+        Origin origin = stranger.isOurCall()
+                ? Origin.OUR_CALL
+                : prefixes.contains(prefix) ? Origin.KNOWN_PREFIX : Origin.NEW_PREFIX;
+        if (Collections.frequency(origins.values(), origin) >= MAX_GUIDES) {
+            return false;
+        }
+        if (prefixes.size() >= MAX_PREFIXES) {
+            prefixes.clear();
+        }
+        prefixes.add(prefix);
+        origins.put(stranger, origin);
         ask(stranger);
         return true;
     }
@@ -125,6 +157,7 @@ final class Bearings {
 
     /** If its key has turned out to be seated, the next call will make a proper link. */
     private void dismiss(Link guide) {
+        origins.remove(guide);
         deadlines.remove(guide);
         answers.remove(guide);
         guide.close(new ProtocolException("its key " + guide.key() + " was not in the roster"));
