@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.archive.Segment;
@@ -13,12 +14,18 @@ import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.replica.host.IncomingAction;
+import coop.tidewater.replica.host.Submission;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -27,6 +34,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** An archive whose store fails, or which lies. */
@@ -48,6 +58,46 @@ class ArchiveFaultsTest extends WithAnArchive {
         archive.onWrite = _ -> {};
         archiver.catchUp();
         assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
+    }
+
+    /** The nodes drop nothing that it lacks, so whoever can hold it back can fill their disks. */
+    @Test
+    void aNodeThatGivesOneBlockAtATimeAndJustInTimeDoesNotHoldAnArchiveBack() throws IOException {
+        start(new ScriptedNode());
+        passTo(4 * Segment.BLOCKS);
+        var blocksGiven = new AtomicInteger();
+        Host dawdler = new Host() {
+            @Override
+            public NodeStatus status() {
+                return node.status();
+            }
+
+            @Override
+            public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {}
+
+            @Override
+            public void settle(List<Item> actions) {}
+
+            @Override
+            public Optional<Response> release(Response response) {
+                if (response instanceof Response.Blocks(List<Block> blocks)) {
+                    blocksGiven.incrementAndGet();
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+                    return Optional.of(new Response.Blocks(blocks.subList(0, 1)));
+                }
+                return Optional.of(response);
+            }
+        };
+        ApiServer liar = closedAfterwards(
+                ApiServer.start(ScriptedNode.ANY_PORT, node.ledger, dawdler, Runnable::run, new PrometheusRegistry()));
+        // The ledger's time is long past, and a client asks all nodes before it takes an old answer.
+        node.timeMillis = System.currentTimeMillis();
+        pay();
+        client = closedAfterwards(
+                new LedgerClient(node.network, List.of(liar.address(), node.api.address()), Archiver.PATIENCE));
+
+        assertThat(caughtUp().held().height()).isEqualTo(4 * Segment.BLOCKS);
+        assertThat(blocksGiven).hasValueLessThan(2 * Segment.BLOCKS);
     }
 
     @Test
