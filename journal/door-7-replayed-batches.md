@@ -11,6 +11,8 @@ link divided by the peers. That is how an action survives a liar's dead-end even
 
 **Tests.** `ReplayedBatchesTest`, which is the first case for half as long: all that is offered gets its receipt, with a p99 under 5 s. Its second test sends new posts each time, which only the first part stops. Neither was run at 300 nodes.
 
-**What is left.** New posts by a key without an account are still carried, and can take half of every node's events and the room that a busy node needs for forwarding. They are not screened by standing or quota as at the door.
+**What is left** costs time. New posts by a key without an account are still carried, and can take half of every node's events. That they might starve a busy node, which must forward, was tried and not found:
+with nearly all of three times the normal load sent to one node of 13, and four liars handing everybody new posts, all that was offered got its receipt, with a p99 of 3.5 s
+(`norCanAThirdTakeTheRoomThatABusyNodeNeedsForForwarding`, which passes without any change). Screening by standing or quota was not built. A liar could use its own members' rival actions instead, which pass both.
 
 **Cost.** In an overload a forwarded action may wait an event or two longer, and a batch that is sent again may be declined and go to another peer.

@@ -8,7 +8,7 @@ Found by a review.
 
 **Fix.** The member's next copy is now a first copy (door-8), which no flood of another co-op's can have refused. At the door, repeats give way only within their co-op's share.
 
-The refusal of repeats while a node is swamped stays. Without it each co-op's repeats would be taken at every node where that co-op has no line, which is nearly all of them. So `BacklogTest` is unchanged. A client that goes on calling every later copy a repeat is still shut out: that is known-4, and the review's `OneCoopsFloodTest` is its expected failure.
+A client that goes on calling every later copy a repeat was still shut out after this. That was known-4, which ended the refusal of all repeats.
 
 **Test.** `OneCoopsFloodTest.theirNextFirstCopyIsAlwaysTaken`, with the real backlog; `OverloadStarvationTest.aMemberWhoseFirstNodeIsDownGetsIntoTheQueue` and `soDoesOneWhoseFirstNodeSwallowsIt`.
 

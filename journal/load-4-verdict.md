@@ -10,4 +10,4 @@ Found by a review.
 
 **Test.** `VerdictTest`.
 
-**Cost.** None. The runner still has no bound on its own memory, and does not check that archives keep up (known-4).
+**Cost.** None. The runner's memory is load-10, and its archives load-11.
