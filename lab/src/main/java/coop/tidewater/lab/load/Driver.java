@@ -33,8 +33,8 @@ public final class Driver implements AutoCloseable {
     private static final double PROGRESS_PERIOD_SECONDS = 10;
     private static final int MAX_SIGNERS = 4;
 
-    /** With its action, its timer and the calls that it may have open. */
-    private static final int OPEN_REQUEST_BYTES = 1_500;
+    /** With its action, its timer and the calls that it may have open. A full heap had 1,800 for each. */
+    private static final int OPEN_REQUEST_BYTES = 2_000;
 
     private record FaultProbe(int fault, Probe probe) {
         Performance.Comeback comeback() {
