@@ -43,12 +43,21 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     else if (isArchived && !own.answer) log.add('withheld', { what, ...about, said: own.said });
     return answer;
   };
+  /** Two answers of megabytes do not both cross a thin link within one try. So a node is not asked again while its answer is on its way. */
+  const demandLong = (what, about, ask, isGood) => {
+    const asked = new Map();
+    const askOnce = (node) => {
+      if (!asked.has(node)) asked.set(node, ask(node).then((answer) => (isGood(answer) || asked.delete(node), answer)));
+      return asked.get(node);
+    };
+    return demand(what, about, askOnce, isGood);
+  };
   const is = (...kinds) => ({ kind }) => kinds.includes(kind);
   const sample = Array.from({ length: RECEIPTS }, () => random.pick(courier.settled));
 
   const blocks = async () => {
     for (let next = 1; next <= height; ) {
-      next += (await demand('block', { height: next }, (node) => client.blocks(node, next), ({ count }) => count > 0))?.count ?? SEGMENT_BLOCKS;
+      next += (await demandLong('block', { height: next }, (node) => client.blocks(node, next), ({ count }) => count > 0))?.count ?? SEGMENT_BLOCKS;
     }
   };
   // The search by number may be cut short. A client then has the position from its statement: docs/PROTOCOL.md, section 6.1.
@@ -72,7 +81,7 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     const fullPages = Math.floor(count / POSTS_PER_PAGE);
     const toRead = Array.from({ length: count % POSTS_PER_PAGE }, (_, place) => fullPages * POSTS_PER_PAGE + place);
     await forEach(Array(fullPages).keys(), AT_ONCE, async (page) => {
-      const isGiven = await demand('page', { page }, (node) => client.page(node, page), is('page'));
+      const isGiven = await demandLong('page', { page }, (node) => client.page(node, page), is('page'));
       toRead.push(...Array.from({ length: POSTS_PER_PAGE }, (_, place) => page * POSTS_PER_PAGE + place).filter(() => !isGiven || random.chance(0.02)));
     });
     await forEach(toRead, AT_ONCE, (post) => demand('post', { post }, (node) => client.read(node, 'posts', post), is('read')));
