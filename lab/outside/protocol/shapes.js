@@ -123,7 +123,7 @@ const signedEvent = (r) => ({
 const evidence = (r) =>
   oneOf(r, {
     1: () => ({ mark: r.octet(), epoch: r.varint(), accused: r.varint(), event: signedEvent(r), twin: signedEvent(r) }),
-    2: () => ({ event: r.withBytes(signedEvent), index: r.varint(), leaves: r.varint(), path: r.list(() => r.hex()), item: r.bytes() }),
+    2: () => ({ event: r.withBytes(signedEvent), index: r.varint(), leaves: r.varint(), path: r.list(() => r.hex()), wasWholePost: r.flag(), item: r.bytes() }),
   });
 
 const ruling = (r) => r.withBytes(() => oneOf(r, { 2: () => ({ height: r.varint(), convicted: r.list(number), suspended: r.list(number) }) }));

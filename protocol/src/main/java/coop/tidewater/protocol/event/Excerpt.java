@@ -6,12 +6,24 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 
-/** One item of a {@link Payload}, with its path to the payload's hash. It shows none of the others. */
-public record Excerpt(int index, int leaves, List<Hash> path, Item item) {
+/**
+ * One item of a {@link Payload}, with its path to the payload's hash. It shows none of the others, and no post's text.
+ *
+ * @param wasWholePost the payload has a post with its text, and this is its bare form
+ */
+public record Excerpt(int index, int leaves, List<Hash> path, boolean wasWholePost, Item item) {
     public boolean isOf(Hash payloadHash) {
         var leaf = new Encoder(item.encodedBytes());
         item.encode(leaf);
-        return Merkle.verifies(Merkle.leafHash(leaf), index, leaves, path, payloadHash);
+        return Merkle.verifies(
+                wasWholePost ? leafOfPost(item) : Merkle.leafHash(leaf), index, leaves, path, payloadHash);
+    }
+
+    /** Any other item's leaf begins with its length. So a post that a liar has stripped is not taken for one that came whole. */
+    static Hash leafOfPost(Item bare) {
+        var leaf = new Encoder(1 + bare.encodedBytes()).octet(0);
+        bare.encode(leaf);
+        return Merkle.leafHash(leaf);
     }
 
     public static Excerpt decode(Decoder in) {
@@ -19,10 +31,11 @@ public record Excerpt(int index, int leaves, List<Hash> path, Item item) {
                 in.varint(Payload.MAX_BYTES),
                 in.varint(Payload.MAX_BYTES),
                 in.list(Integer.SIZE, Hash::decode),
+                in.flag(),
                 Item.decode(in));
     }
 
     public void encode(Encoder out) {
-        item.encode(out.varint(index).varint(leaves).list(path, Hash::encode));
+        item.encode(out.varint(index).varint(leaves).list(path, Hash::encode).flag(wasWholePost));
     }
 }

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What an event carries: {@link Item}s, kept as the one array of bytes in which they travel. */
 public final class Payload {
@@ -25,7 +26,7 @@ public final class Payload {
     }
 
     /**
-     * Each item is a leaf, so that evidence can show one without the rest, whose texts may be erased one day. An item that is shorter than
+     * Each item is a leaf, and a post in its bare form, so that evidence can show one without any text, which may be erased one day. An item that is shorter than
      * a signature is a forgery itself. All after it are one leaf, or a few bytes could cost any number of hashes.
      */
     private static MerkleTree treeOver(byte[] bytes) {
@@ -34,8 +35,10 @@ public final class Payload {
         for (var in = new Decoder(bytes); in.remaining() > 0; ) {
             int start = in.position();
             int length = isSound ? in.varint(bytes.length) : in.remaining();
-            in.skip(length);
-            leaves.add(Merkle.leafHash(bytes, start, in.position() - start));
+            int offset = in.skip(length);
+            Optional<Item> post = isSound ? PostItem.bare(bytes, offset, length) : Optional.empty();
+            leaves.add(post.map(Excerpt::leafOfPost)
+                    .orElseGet(() -> Merkle.leafHash(bytes, start, offset + length - start)));
             isSound = length >= Signature.BYTES;
         }
         return MerkleTree.of(leaves);
@@ -48,7 +51,9 @@ public final class Payload {
         for (int before = 0; before < index; before++) {
             in.skip(in.varint(Item.MAX_BYTES));
         }
-        return new Excerpt(index, tree.size(), tree.path(index), Item.decode(in));
+        Item item = Item.decode(in);
+        Optional<Item> post = PostItem.bare(item.bytes(), 0, item.bytes().length);
+        return new Excerpt(index, tree.size(), tree.path(index), post.isPresent(), post.orElse(item));
     }
 
     public static Payload of(List<Item> items) {

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.proof;
 
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Excerpt;
 import coop.tidewater.protocol.event.ForkProof;
@@ -72,7 +73,18 @@ public sealed interface Evidence {
                     && creator() < roster.size()
                     && excerpt.isOf(event.header().payloadHash())
                     && event.isSignedBy(roster.seat(creator()).nodeKey(), network)
-                    && CheckedItem.of(excerpt.item(), network, roster) instanceof CheckedItem.Forged;
+                    && isForged(network, roster);
+        }
+
+        private boolean isForged(Hash network, Roster roster) {
+            if (!excerpt.wasWholePost()) {
+                return CheckedItem.of(excerpt.item(), network, roster) instanceof CheckedItem.Forged;
+            }
+            try {
+                return !Action.of(excerpt.item().bytes()).isSigned(network);
+            } catch (MalformedException malformed) {
+                return true;
+            }
         }
 
         @Override

@@ -2,9 +2,20 @@ package coop.tidewater.protocol.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +31,7 @@ class PayloadTest {
             Excerpt excerpt = payload.excerpt(index);
             assertThat(excerpt.item()).isEqualTo(items.get(index));
             assertThat(excerpt.isOf(payload.hash())).isTrue();
-            assertThat(new Excerpt(index, excerpt.leaves(), excerpt.path(), item(99)).isOf(payload.hash()))
+            assertThat(new Excerpt(index, excerpt.leaves(), excerpt.path(), false, item(99)).isOf(payload.hash()))
                     .isFalse();
         }
     }
@@ -33,6 +44,54 @@ class PayloadTest {
         assertThat(crumbs.excerpt(0).leaves()).isEqualTo(2);
         assertThat(payload.excerpt(1).isOf(payload.hash())).isTrue();
         assertThat(Payload.of(List.of(item(0), SHORT, item(1), item(3))).hash()).isNotEqualTo(payload.hash());
+    }
+
+    @Test
+    void aPostIsShownBareAndConvictsOnlyIfItIsForged() {
+        SigningKey key = SigningKey.generate();
+        var roster = new Roster(
+                0,
+                List.of(new Seat(0, key.publicKey(), BlsSecretKey.generate().publicKey(), key.publicKey(), "node:1")));
+        Action post = Action.sign(Hash.ZERO, 300, key, 1L << 40, 77_000, Operation.Publish.of(200, new byte[500]));
+        byte[] misSigned = post.bytes().clone();
+        misSigned[misSigned.length - 9] ^= 1;
+        Payload payload = Payload.of(List.of(post.toItem(), new Item(misSigned)));
+        Predicate<Payload> convicts =
+                of -> new Evidence.Forgery(eventOf(of, key), of.excerpt(of.count() - 1)).holds(Hash.ZERO, roster);
+
+        Excerpt sound = payload.excerpt(0);
+        assertThat(sound.item().bytes()).isEqualTo(post.bareBytes());
+        assertThat(payload.excerpt(1).item().bytes()).hasSameSizeAs(post.bareBytes());
+        assertThat(convicts)
+                .accepts(payload, Payload.of(List.of(sound.item())))
+                .rejects(Payload.of(List.of(post.toItem())));
+        assertThat(new Excerpt(0, 2, sound.path(), false, sound.item()).isOf(payload.hash()))
+                .as("an honest node is said to have stripped it")
+                .isFalse();
+    }
+
+    @Test
+    void aPostThatIsChangedOrCutAnywhereHasAnotherHashAndAnExcerpt() {
+        byte[] post = Action.sign(Hash.ZERO, 300, SigningKey.generate(), 9, Operation.Publish.of(2, new byte[130]))
+                .bytes();
+        var hashes = new HashSet<Hash>();
+
+        for (int at = 0; at < post.length; at++) {
+            for (int bit : new int[] {0, 1, 0x80}) {
+                byte[] changed = Arrays.copyOf(post, bit == 0 ? at : post.length);
+                if (bit != 0) {
+                    changed[at] ^= (byte) bit;
+                }
+                Payload payload = Payload.of(List.of(new Item(changed)));
+                assertThat(hashes.add(payload.hash())).isTrue();
+                assertThat(payload.excerpt(0).isOf(payload.hash())).isTrue();
+            }
+        }
+    }
+
+    private static SignedHeader eventOf(Payload payload, SigningKey key) {
+        return Event.create(Hash.ZERO, 0, new Slot(0, 0, 0), List.of(), 0, payload, hash -> key.sign(hash.bytes()))
+                .signedHeader();
     }
 
     private static Item item(int mark) {
