@@ -104,6 +104,9 @@ test("a space is run by its admin, is read live, and shows a hostile post as tex
   await alice.submit({ "Member's account": "0-98" }, "Set role");
   await expect(alice.log).toContainText(/Refused: Set the role of 0-98.*A space needs an admin/);
   await alice.submit({ "Account to invite": "1-95" }, "Invite");
+  // Only the member closes a refusal, since it may come while the next action is being signed.
+  await expect(alice.log).toContainText("Saved");
+  await expect(alice.log).toContainText("Refused");
 
   const bob = await Person.arrive(browser, network, { key: "bob" });
   await bob.visitSpace(1);

@@ -13,6 +13,9 @@ import { Verifier } from "./verifier.ts";
 
 /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
 export const MAX_AGE_MILLIS = 30_000;
+const MARKS = 1n << 14n;
+/** One for the whole program. Another begins elsewhere. */
+let nextMark = BigInt(Math.floor(Math.random() * Number(MARKS)));
 /** How long a current answer is sought once there is an old one. A wrong clock makes every answer seem old. */
 const SEARCH_FOR_CURRENT_MILLIS = 3_000;
 const LATEST_TIME = 2n ** 63n - 1n;
@@ -132,10 +135,12 @@ export class Client {
   /**
    * An expiry that is at least that far off, whether our clock is wrong or the ledger's. It also makes an action's bytes
    * new, whatever a node has shown us, so it takes some of our clock even when block time is ahead and may stand still.
+   * It ends in a mark, or two equal payments that got one number at one moment would be one, with a receipt for each.
    */
   expiryAfter(lifeMillis: number): bigint {
     const [own, life] = [BigInt(Date.now()), BigInt(lifeMillis)];
-    const expiry = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
+    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
+    const expiry = (least / MARKS + 1n) * MARKS + (nextMark++ % MARKS);
     return expiry < LATEST_TIME ? expiry : LATEST_TIME;
   }
 

@@ -1,7 +1,7 @@
 /** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
 import { Outcome } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
-import type { Client } from "./client.ts";
+import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { NodeLink } from "./node.ts";
@@ -11,7 +11,7 @@ import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { decode, fromHex, record, varint } from "./wire.ts";
 
-/** A feed that is quiet for this long moves to another node, in case this one is keeping actions back. */
+/** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
 const PAUSE_BETWEEN_FEEDS_MILLIS = 250;
 /** A node takes a request line of 4,096 bytes. */
@@ -47,9 +47,10 @@ export async function* feed(client: Client, after: bigint, following: Following 
         prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
         prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
         after = position;
-        clearTimeout(quiet);
+        const isRecent = Date.now() - Number(entry.receipt.block.header.time) < MAX_AGE_MILLIS;
+        if (isRecent) clearTimeout(quiet);
         yield entry;
-        quiet = setTimeout(stop, QUIET_FEED_MILLIS);
+        if (isRecent) quiet = setTimeout(stop, QUIET_FEED_MILLIS);
       }
     } catch (error) {
       isAtFault = !hangUp.signal.aborted;

@@ -6,8 +6,10 @@ import { prove } from "./unproved.ts";
 import type { Verifier } from "./verifier.ts";
 import { concat, Reader } from "./wire.ts";
 
-/** Room for the answers to the largest batch of reads. A lying node could otherwise send for ever. */
+/** For all of a node's open answers: room for the largest batch of reads. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
+/** Four times the longest graph. Parsed, it may take fifty times as much. */
+const MAX_JSON_BYTES = 1 << 20;
 const MAX_EVENT_CHARACTERS = 1 << 20;
 /** That it is taken, its block, and its reply. */
 const FRAMES_PER_REQUEST = 3;
@@ -23,6 +25,8 @@ type LooseClaim = Pick<Claim, "reply"> & Partial<Claim>;
 
 /** One node's HTTP API. Nothing here tries twice, or believes anything. */
 export class NodeLink {
+  #openBytes = 0;
+
   constructor(
     readonly address: string,
     private readonly verifier: Verifier,
@@ -38,8 +42,9 @@ export class NodeLink {
 
   /** The same, for replies that need no block. */
   async replies(requests: readonly Request[], { signal, onTaken }: Try): Promise<LooseClaim[]> {
+    const rosters = this.verifier.knownRosters;
     // With no Content-Type, a browser sends it to any origin without first asking leave.
-    const response = await this.#fetch(`/v1/batch?rosters=${this.verifier.knownRosters}&acks=1`, {
+    const response = await this.#fetch(`/v1/batch?rosters=${rosters}&acks=1`, {
       method: "POST",
       body: Uint8Array.from(
         concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request }))),
@@ -49,13 +54,15 @@ export class NodeLink {
     // A node begins its response before it has looked at an action, so for that only its first frame counts.
     const isRead = requests.every(({ kind }) => kind !== "submit" && kind !== "repeat");
     if (isRead) onTaken();
-    const body = await wholeBody(response, (first) => first === TAKEN && onTaken());
+    const body = await this.#body(response, MAX_RESPONSE_BYTES, (first) => first === TAKEN && onTaken());
     const claims = new Map<bigint, LooseClaim>();
     let anchor: Anchor | undefined;
     let framesLeft = FRAMES_PER_REQUEST * requests.length + 1;
+    let endingEpoch = BigInt(Math.max(0, rosters - 1));
     for (const reader = new Reader(body); reader.remaining > 0; ) {
       const frame = Frame.read(reader);
       if (frame.kind !== "nextEpoch") prove(framesLeft-- > 0, "reply", "it sent more than was asked for");
+      else prove(frame.edit.last.header.epoch === endingEpoch++, "reply", "it sent a change of roster out of turn");
       if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
       else if (frame.kind === "nextEpoch") await this.#learn(frame);
       else if (frame.kind === "at") anchor = frame.anchor;
@@ -76,7 +83,7 @@ export class NodeLink {
   async json<T>(path: string, { signal, onTaken }: Try): Promise<T> {
     const response = await this.#fetch(path, { signal });
     onTaken();
-    return JSON.parse(new TextDecoder().decode(await wholeBody(response)));
+    return JSON.parse(new TextDecoder().decode(await this.#body(response, MAX_JSON_BYTES)));
   }
 
   /** The data of each server-sent event, until the node hangs up. */
@@ -91,7 +98,7 @@ export class NodeLink {
     }
   }
 
-  /** Known epochs are skipped, or a node could keep us checking their signatures. */
+  /** Another request may have brought it meanwhile. */
   async #learn({ edit }: Frame & { kind: "nextEpoch" }): Promise<void> {
     const { epoch } = edit.last.header;
     if (epoch + 1n < this.verifier.knownRosters) return;
@@ -102,7 +109,28 @@ export class NodeLink {
     // A node may not send us elsewhere. Not "error": with that, Node 20 forgets the signal at its next garbage collection.
     const response = await fetch(this.address + path, { ...options, redirect: "manual" });
     if (response.ok) return response;
-    throw Setback.ofResponse(this.address, response, new TextDecoder().decode(await wholeBody(response)));
+    throw Setback.ofResponse(
+      this.address,
+      response,
+      new TextDecoder().decode(await this.#body(response, MAX_JSON_BYTES)),
+    );
+  }
+
+  async #body(response: Response, maxBytes: number, onFirstByte?: (byte?: number) => void): Promise<Uint8Array> {
+    const chunks = [];
+    let length = 0;
+    try {
+      for await (const chunk of chunksOf(response)) {
+        if (length === 0) onFirstByte?.(chunk[0]);
+        length += chunk.length;
+        this.#openBytes += chunk.length;
+        prove(length <= maxBytes && this.#openBytes <= MAX_RESPONSE_BYTES, "reply", "the answer has no end");
+        chunks.push(chunk);
+      }
+      return concat(...chunks);
+    } finally {
+      this.#openBytes -= length;
+    }
   }
 }
 
@@ -113,18 +141,6 @@ async function* chunksOf(response: Response): AsyncGenerator<Uint8Array> {
   } finally {
     reader?.cancel().catch(() => {});
   }
-}
-
-async function wholeBody(response: Response, onFirstByte?: (byte?: number) => void): Promise<Uint8Array> {
-  const chunks = [];
-  let length = 0;
-  for await (const chunk of chunksOf(response)) {
-    if (length === 0) onFirstByte?.(chunk[0]);
-    length += chunk.length;
-    prove(length <= MAX_RESPONSE_BYTES, "reply", "the answer has no end");
-    chunks.push(chunk);
-  }
-  return concat(...chunks);
 }
 
 /** Accepts `host:port` as well as a URL. */

@@ -263,6 +263,41 @@ test("a feed cannot skip an action, and a filtered one cannot bring another's", 
   assert.equal(await firstAfter(5n, { accounts: [2n], spaces: [1n] }), undefined);
 });
 
+test("a node that drips old entries of a feed is left", async (context) => {
+  const server = createServer().listen(0, "127.0.0.1").unref();
+  after(() => server.closeAllConnections());
+  await once(server, "listening");
+  const client = new Client({
+    network: toHex(coops.network),
+    nodes: [`127.0.0.1:${(server.address() as AddressInfo).port}`],
+  });
+  await client.verifier.learnGenesis(coops.genesis);
+  const fetching = context.mock.method(globalThis, "fetch");
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  clock += 3_600_000;
+  const stop = new AbortController();
+  const entries = feed(client, 9_998n, { signal: stop.signal });
+
+  const first = entries.next();
+  const [, response] = await once(server, "request");
+  context.mock.timers.tick(15_000);
+  response.write(feedOfOne);
+  await first;
+  void entries.next();
+  await new Promise(setImmediate);
+  context.mock.timers.tick(6_000);
+
+  const hasHungUp = fetching.mock.calls[0]?.arguments[1]?.signal?.aborted;
+  stop.abort();
+  assert.equal(hasHungUp, true);
+});
+
+test("equal payments that are signed at once with one number are not one action", async () => {
+  const { client } = await clientOf(account("value"));
+  const sign = () => new Member(client, 0n, KEY).signAs(7n, open.operation);
+  assert.notDeepEqual(await sign(), await sign());
+});
+
 test("no changed byte of a receipt file goes unnoticed", async () => {
   const file = coops.file(open, coops.receipt(open, done));
   const verifier = new Verifier(coops.network);

@@ -1,6 +1,7 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.block.BlockHeader;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -8,6 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LedgerClock {
     /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
     public static final Duration MAX_AGE = Duration.ofSeconds(30);
+
+    private static final int MARKS = 1 << 14;
+
+    /** One for the whole program. Another begins elsewhere. */
+    private static final AtomicLong NEXT_MARK = new AtomicLong(new SecureRandom().nextInt(MARKS));
 
     private final AtomicLong newestBlockMillis = new AtomicLong();
 
@@ -27,12 +33,16 @@ public final class LedgerClock {
     /**
      * An expiry that is at least that far off, whichever of the two clocks is wrong. It also makes an action's bytes new, or
      * a node that showed an old state could have the member sign an old payment again, and pass off the old receipt. So it
-     * takes some of the device's clock even when block time is ahead, where that may stand still.
+     * takes some of the device's clock even when block time is ahead, where that may stand still. It ends in a mark, or two equal
+     * payments that got one number at one moment would be one, with a receipt for each.
      */
     public long expiryAfter(Duration lifetime) {
         long own = System.currentTimeMillis();
         long block = newestBlockMillis();
         long margin = lifetime.toMillis() + (own >= block ? 0 : own % lifetime.toMillis());
-        return Math.min(Math.max(own, block), Long.MAX_VALUE - margin) + margin;
+        long least = Math.min(Math.max(own, block), Long.MAX_VALUE - margin) + margin;
+        return least > Long.MAX_VALUE - 2 * MARKS
+                ? Long.MAX_VALUE
+                : (least / MARKS + 1) * MARKS + NEXT_MARK.getAndIncrement() % MARKS;
     }
 }
