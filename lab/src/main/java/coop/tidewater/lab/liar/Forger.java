@@ -36,7 +36,9 @@ final class Forger implements Middleman {
             return;
         }
         for (Item item : event.payload().items()) {
-            if (!smuggled.remove(item) && !ForkProof.isOne(item) && goodActions++ % GOOD_ACTIONS_IN_TEN == 0) {
+            // Another of its lies may have filled an event with empty items.
+            boolean isAction = item.bytes().length >= Signature.BYTES && !ForkProof.isOne(item);
+            if (!smuggled.remove(item) && isAction && goodActions++ % GOOD_ACTIONS_IN_TEN == 0) {
                 List<Item> lies = List.of(withBadSignature(item), older == null ? item : older);
                 smuggled.addAll(lies);
                 insider.smuggle(lies);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
@@ -27,8 +28,14 @@ class OneLiarsHoardTest {
     private static final int VICTIM = 0;
     private static final int LIAR = 3;
 
-    private static Script attack(int roundsHoarded, boolean isHeavy) {
-        var lie = new SimFault.Lie(List.of(LIAR), liar -> new TwoChains(liar, roundsHoarded, isHeavy));
+    private enum Filling {
+        NONE,
+        PROOFS,
+        LONG_POSTS
+    }
+
+    private static Script attack(int roundsHoarded, Filling filling) {
+        var lie = new SimFault.Lie(List.of(LIAR), liar -> new TwoChains(liar, roundsHoarded, filling));
         return new Script(4).during(10, 50, new SimFault.ForGood(lie));
     }
 
@@ -38,19 +45,25 @@ class OneLiarsHoardTest {
 
     @Test
     void aShortHoardIsPulled() {
-        goesOn(attack(6, false));
+        goesOn(attack(6, Filling.NONE));
     }
 
     /** Some 700 events, 200 KB in all. */
     @Test
     void aHoardAsLongAsTheDepthIsPulledToo() {
-        goesOn(attack(24, false));
+        goesOn(attack(24, Filling.NONE));
     }
 
     /** 180 MB, which is more than a sender's room in the buffer too. So a larger budget for the sponsor is not enough. */
     @Test
     void andSoIsAHeavyOne() {
-        goesOn(attack(24, true).withStandIns());
+        goesOn(attack(24, Filling.PROOFS).withStandIns());
+    }
+
+    /** Those are so many that the victim keeps off the liar for that alone. These are checked as fast as they come. */
+    @Test
+    void andOneOfLongItems() {
+        goesOn(attack(24, Filling.LONG_POSTS).withStandIns());
     }
 
     private static final class TwoChains implements Middleman {
@@ -64,14 +77,18 @@ class OneLiarsHoardTest {
         private final EventRef[] tops = new EventRef[2];
         private int witnessesSeen;
 
-        TwoChains(Insider liar, int rounds, boolean isHeavy) {
+        TwoChains(Insider liar, int rounds, Filling filling) {
+            boolean isHeavy = filling != Filling.NONE;
             this.liar = liar;
             this.rounds = rounds;
             this.lastIndex = isHeavy ? 8 : EventLimits.maxIndex(4);
             // Proofs for another epoch, which the ledger ignores.
             var header =
                     liar.sign(new Slot(LIAR, 0, 0), List.of(), 0, Payload.EMPTY).signedHeader();
-            Item item = new ForkProof(99, 0, header, header).toItem();
+            Item item = filling == Filling.LONG_POSTS
+                    ? StandInSigner.sign(liar.network(), 0, 0, Operation.Publish.unsalted(0, new byte[16_000]))
+                            .toItem()
+                    : new ForkProof(99, 0, header, header).toItem();
             this.payload = Payload.of(Collections.nCopies(isHeavy ? Payload.MAX_BYTES / item.encodedBytes() : 0, item));
         }
 
