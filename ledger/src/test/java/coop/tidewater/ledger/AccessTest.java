@@ -150,6 +150,38 @@ class AccessTest {
     }
 
     @Test
+    void anOfficerWithAVoteOpenNeedsNoMemoryToHaltOrToRemoveAKey() {
+        own(PHONE, vote(new Motion.Appoint(Board.ofOfficers(trustees(5, 6, 7), 2))));
+        var run = new PaymentRun("May", List.of(new Operation.Transfer(1, 10)));
+        trustee(5, vote(new Motion.Grant(new Mandate.ForRun(PHONE.publicKey(), run.id(), 10))));
+        enact(new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
+
+        assertThat(trustee(5, vote(Motion.HALT))).contains(Verdict.DONE);
+        assertThat(trustee(5, vote(new Motion.Revoke(Town.keyOf(7).publicKey()))))
+                .contains(Verdict.DONE);
+    }
+
+    @Test
+    void aGuardianWhoComesLateLocksNothing() {
+        appointGuardians(5, 6, 7);
+        trustee(5, recover(FRESH));
+        trustee(6, recover(FRESH));
+        town.pass(DELAY.toMillis());
+
+        assertThat(trustee(7, recover(FRESH))).contains(Verdict.UNFIT_CHANGE);
+        assertThat(trustee(
+                        7,
+                        vote(new Motion.Appoint(
+                                account().accessAt(town.nowMillis()).board()))))
+                .contains(Verdict.UNFIT_CHANGE);
+        assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
+
+        // Against another guardian, it is how they back the owner.
+        trustee(5, recover(STOLEN));
+        assertThat(trustee(7, recover(FRESH))).contains(Verdict.DONE);
+    }
+
+    @Test
     void aTreasuryPaysOnlyTheRunThatTwoOfficersApproved() {
         own(PHONE, vote(new Motion.Appoint(Board.ofOfficers(trustees(5, 6, 7), 2))));
         var run = new PaymentRun("May", List.of(new Operation.Transfer(1, 10), new Operation.Transfer(2, 20)));

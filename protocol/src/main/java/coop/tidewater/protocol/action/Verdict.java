@@ -51,7 +51,9 @@ public enum Verdict {
             "the post's page is full, and the erasure does not prove who wrote it; read the post, and erase it again"),
     NO_VOTE(50, "that key has no vote on this"),
     VOTE_OPEN(51, "keys cannot be added or changed while a vote on the account is open"),
-    UNFIT_CHANGE(52, "the change names a key that does not fit, or is over a limit on keys, votes or mandates"),
+    UNFIT_CHANGE(
+            52,
+            "the change is made already, or names a key that does not fit, or is over a limit on keys, votes or mandates"),
     OVER_BUDGET(53, "the account or its co-op has too little of its memory budget left"),
     NO_MANDATE(54, "no mandate allows that payment"),
     MANDATE_EXISTS(55, "the account has a mandate of that name already"),
