@@ -7,10 +7,12 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
+import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -116,8 +118,15 @@ final class EqualActions {
                     return new Done(earlier, success.get());
                 }
             }
-            Optional<PendingFile> own =
-                    PendingFile.keepAfter(equal, home.wallet(), session.sign(key, wanted), this::isEqual);
+            Action action;
+            try {
+                action = session.sign(key, wanted);
+            } catch (CompletionException e) {
+                boolean isKeyGone =
+                        e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
+                return doneLately(isKeyGone ? spent : List.of()).orElseThrow(() -> e);
+            }
+            Optional<PendingFile> own = PendingFile.keepAfter(equal, home.wallet(), action, this::isEqual);
             if (own.isPresent()) {
                 return send(own.get(), spent);
             }
@@ -184,14 +193,9 @@ final class EqualActions {
 
     private Fate fateOf(PendingFile earlier) {
         try {
-            // One that is named is closed already. And a node only refuses one whose key is gone, which proves nothing.
-            if (again != null || !hasSameKey(earlier.action())) {
-                Fate fate = Fate.of(session.client(), earlier.action());
-                if (!(fate instanceof Fate.Open)) {
-                    return fate;
-                }
-            }
-            return Sending.await(session, earlier);
+            return again == null && hasSameKey(earlier.action())
+                    ? Sending.await(session, earlier)
+                    : Sending.lookOrAwait(session, earlier);
         } catch (CommandException | CompletionException e) {
             throw new CommandException(
                     "nothing was signed, because an earlier command signed the same, and its fate is not known: "
@@ -219,7 +223,7 @@ final class EqualActions {
                         + "\nIf you mean to do the same once more, add --again " + receipt.position());
     }
 
-    /** For when the rules refuse the new action, as they do if an earlier one has just done the same. */
+    /** For when the rules refuse the new action or its key, as they do if an earlier one has just done the same. */
     private Optional<Done> doneLately(List<PendingFile> spent) {
         // Of these two, only what holds now counts.
         if (effect != Effect.SETS

@@ -30,8 +30,7 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name) {
         NameCard.requireName(name);
         long signer = session.accountOf(steward);
         List<PendingFile> earlier = PendingFile.find(
-                home.wallet(),
-                action -> action.key().equals(steward.secret().publicKey()) && Files.exists(ticketFile(action)));
+                home.wallet(), action -> action.signer() == signer && Files.exists(ticketFile(action)));
         if (!earlier.isEmpty()) {
             home.warn("An earlier command began an invitation of that name. This is the same one.");
         }
@@ -40,7 +39,9 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name) {
         Path ticketFile = ticketFile(pending.action());
         var ticket = SigningKey.fromSeed(Files.readAllBytes(ticketFile));
         Hash network = session.client().verifier().network();
-        Fate fate = Sending.await(session, pending);
+        Fate fate = pending.action().key().equals(steward.secret().publicKey())
+                ? Sending.await(session, pending)
+                : Sending.lookOrAwait(session, pending);
         OptionalLong opened = fate instanceof Fate.Applied(Receipt receipt)
                 ? receipt.outcome().created()
                 : OptionalLong.empty();

@@ -61,12 +61,17 @@ final class MandateCommands {
         Reading<Account> present = session.read(new Query.OfAccount(payer));
         YearMonth month = YearMonth.from(
                 Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
-        if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                .entries()
-                .map(Statement.Entry::line)
-                .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
-                        && line.counterparty() == payee
-                        && line.reference().equals(name))) {
+        // While it stands, the ledger refuses a second, and this command may be the repeat of the one that granted it.
+        boolean stands = present.value()
+                .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
+                .isPresent();
+        if (!stands
+                && Statement.of(session.client(), payer, Statement.Period.of(month), present)
+                        .entries()
+                        .map(Statement.Entry::line)
+                        .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
+                                && line.counterparty() == payee
+                                && line.reference().equals(name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
                     + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
                     + ", or --from " + month + " to pay for this month once more");

@@ -74,6 +74,12 @@ final class Sending {
                 + "\nThat is proved, so it is safe to repeat the command.");
     }
 
+    /** For one that is probably closed, or whose key may be gone: a node only refuses that, which proves nothing. */
+    static Fate lookOrAwait(Session session, PendingFile pending) {
+        Fate fate = Fate.of(session.client(), pending.action());
+        return fate instanceof Fate.Open ? await(session, pending) : fate;
+    }
+
     /** It throws unless the fate is final. A refusal proves nothing: the node may have passed the action on all the same. */
     static Fate await(Session session, PendingFile pending) {
         try {

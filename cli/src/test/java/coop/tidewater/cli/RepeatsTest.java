@@ -157,6 +157,22 @@ class RepeatsTest {
     }
 
     @Test
+    void andThoughTheRentIsCollectedOrTheKeyGoneByThen() {
+        losingItsAnswer("mandate monthly Rent bob 300 --as alice");
+        network.succeeds("mandate collect alice --as bob");
+        var terminal = new Terminal(network.folder);
+        Terminal.Result rent = terminal.run("net", "mandate monthly Rent bob 300 --as alice");
+
+        network.succeeds("key new laptop");
+        network.succeeds("key add laptop --as carol");
+        String resign =
+                "access revoke " + network.wallet().key("laptop").secret().publicKey() + " --as laptop";
+        losingItsAnswer(resign);
+
+        assertThat(List.of(rent, terminal.run("net", resign))).allMatch(result -> result.exitCode() == 0);
+    }
+
+    @Test
     void aRentThatIsSetUpAgainIsNotCollectedTwiceInOneMonth() throws IOException {
         // Far from the turn of a month.
         network.skipToNextMonth();
@@ -252,11 +268,13 @@ class RepeatsTest {
         String opened = "gets account " + AccountName.of(newestAccount());
 
         assertThat(network.succeeds("link invite Emil --as steward")).doesNotContain(opened);
-        String said = network.succeeds("link invite Dana --as steward");
+        network.succeeds("key new phone");
+        network.succeeds("key rotate phone --as steward");
+        String said = network.succeeds("link invite Dana --as phone");
         assertThat(said).contains(opened);
         new Terminal(network.folder)
                 .succeeds("dana", "link join " + said.lines().toList().getLast() + " dana");
-        assertThat(network.succeeds("link invite Dana --as steward")).doesNotContain(opened);
+        assertThat(network.succeeds("link invite Dana --as phone")).doesNotContain(opened);
         assertThat(network.wallet().path().resolve("invitations")).isEmptyDirectory();
     }
 
