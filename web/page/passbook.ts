@@ -93,9 +93,14 @@ export class Passbook {
   async #rowsBefore(footing: Footing, known?: StatementRow): Promise<StatementRow[]> {
     const wanted = { from: known ? known.line.time : 0n, count: BigInt(ROWS_AT_ONCE), ...this.connection.once };
     const rows: StatementRow[] = [];
-    for await (const page of rowsBefore(this.connection.client, this.account, footing, wanted)) {
-      rows.push(...page.filter(({ line }) => line.position > (known?.line.position ?? 0n)));
-      if (rows.length >= ROWS_AT_ONCE || rows.at(-1)?.before.position === known?.line.position) break;
+    try {
+      for await (const page of rowsBefore(this.connection.client, this.account, footing, wanted)) {
+        rows.push(...page.filter(({ line }) => line.position > (known?.line.position ?? 0n)));
+        if (rows.length >= ROWS_AT_ONCE || rows.at(-1)?.before.position === known?.line.position) break;
+      }
+    } catch (error) {
+      // The older ones may be in an archive that is away. Those that came are proved all the same.
+      if (rows.length === 0) throw error;
     }
     return rows;
   }

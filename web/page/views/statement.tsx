@@ -48,7 +48,11 @@ export function Statement({ session }: { session: Session }) {
         </>
       )}
       {(chosen.value || session.passbook.isCaughtUp) && (
-        <small>It has been checked that these are all the payments: no node can leave one out, or change one.</small>
+        <small>
+          It has been checked that these are all the payments
+          {!chosen.value && session.passbook.hasEarlier && " since the oldest shown"}: no node can leave one out, or
+          change one.
+        </small>
       )}
     </Card>
   );

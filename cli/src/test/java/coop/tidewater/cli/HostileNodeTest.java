@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
@@ -22,8 +23,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -36,6 +39,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,27 @@ class HostileNodeTest {
     @AfterAll
     static void stop() {
         network.close();
+    }
+
+    @Test
+    void aSearchThatOneNodeDrawsOutGoesToAnother() throws IOException {
+        var pages = new AtomicInteger();
+        HttpServer liar = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        liar.createContext("/v1/spaces", exchange -> {
+            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+            byte[] page = ("{\"spaces\":[],\"next\":" + pages.incrementAndGet() + "}").getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, page.length);
+            exchange.getResponseBody().write(page);
+            exchange.close();
+        });
+        liar.start();
+        try {
+            assertThat(network.succeeds("space find square"
+                            + network.after("127.0.0.1:" + liar.getAddress().getPort())))
+                    .contains("Town square");
+        } finally {
+            liar.stop(0);
+        }
     }
 
     @Test

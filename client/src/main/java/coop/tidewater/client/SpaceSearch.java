@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,8 @@ public final class SpaceSearch {
     private static final int MAX_PAGES = 100;
 
     private static final int MAX_ANSWER_BYTES = 4096;
-    private static final int TIMEOUT_SECONDS = 5;
+    /** For all the pages of one node. An honest one takes some milliseconds for each, and most searches have one. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     public record Found(long number, Space space) {}
 
@@ -60,9 +62,10 @@ public final class SpaceSearch {
         try {
             var numbers = new LinkedHashSet<Long>();
             long from = 0;
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
             for (int pages = 0; pages < MAX_PAGES && from >= 0; pages++) {
                 String path = "/v1/spaces?name=" + URLEncoder.encode(words, StandardCharsets.UTF_8) + "&from=" + from;
-                JsonNode page = JsonMapper.shared().readTree(get(http, node.uri(path)));
+                JsonNode page = JsonMapper.shared().readTree(get(http, node.uri(path), deadlineNanos));
                 page.required("spaces")
                         .valueStream()
                         .limit(MAX_FOUND)
@@ -77,10 +80,10 @@ public final class SpaceSearch {
         }
     }
 
-    private static byte[] get(HttpClient http, URI address) {
+    private static byte[] get(HttpClient http, URI address, long deadlineNanos) {
         var body = HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_ANSWER_BYTES);
         return http.sendAsync(HttpRequest.newBuilder(address).build(), body)
-                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
                 .join()
                 .body();
     }
