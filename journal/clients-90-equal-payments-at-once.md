@@ -10,4 +10,6 @@ Found by a tester. Twin: clients-26.
 
 **Test.** `MemberTest`, and "equal payments that are signed at once" in `web/test/client.test.ts`. Both were seen to fail before.
 
+**Rerun.** The tester's script passes on five real nodes, at d2ea0727.
+
 **Cost.** An action lapses up to 33 s later.

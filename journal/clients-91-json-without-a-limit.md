@@ -10,4 +10,6 @@ Found by a tester. A hole in the fix of clients-15.
 
 **Test.** `web/test/slow-liars.test.ts`. The case of JSON failed before, and that of the shared room did not end.
 
+**Rerun.** The tester's script passes on five real nodes, at d2ea0727.
+
 **Cost.** None.

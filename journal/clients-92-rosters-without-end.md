@@ -10,4 +10,6 @@ Found by a tester. A hole in the fix of clients-15.
 
 **Test.** `web/test/slow-liars.test.ts`, which was seen to fail before.
 
+**Rerun.** The tester's script passes on five real nodes, at d2ea0727.
+
 **Cost.** None.

@@ -10,4 +10,6 @@ Found by a tester. Twin: clients-23.
 
 **Test.** "a node that drips old entries" in `web/test/client.test.ts`, which was seen to fail before.
 
+**Rerun.** The tester's script passes on five real nodes, at d2ea0727.
+
 **Cost.** A follower that is far behind, or whose clock is over 30 s ahead, turns to the next node every 20 s.

@@ -10,4 +10,6 @@ Found by a tester.
 
 **Test.** "a space is run by its admin" in `web/browser/page.test.ts` now requires that its refusal stays.
 
+**Rerun.** The tester's script passes on five real nodes, at d2ea0727.
+
 **Cost.** None.

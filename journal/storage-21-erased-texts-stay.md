@@ -18,7 +18,7 @@ and counts that page as missing until its peers or the blocks have settled it (`
 
 **Tests.** `SetAsideSweeperTest`. `ArchiveFaultsTest.noBlockHoldsATextOnceItIsErased` was the expected failure, and passes. `PayloadTest`. `FoundingCopyTest.anErasedTextLeavesIt...`, and `FoundingSweeperTest` on real nodes.
 
-**Rerun.** The command of promises-9 (`--seed 9112`) keeps every promise: no node holds any of 67 erased texts. That of promises-10 (`--seed 9184`) still found three texts while a forged post was shown whole. RERUN10
+**Rerun.** The command of promises-9 (`--seed 9112`) keeps every promise: no node holds any of 67 erased texts. That of promises-10 (`--seed 9184`) still found three texts while a forged post was shown whole. With that mended, at d2ea0727, it keeps every promise: the archive holds none of 5,337.
 
 **Cost.** An operator has 12 hours to look at what was set aside, or to copy it. The hash of every event that has items has changed, and so has the form of evidence. A payload takes about twice the hashing.
 A node now writes in `founded/`, and warns if it may not; a file of 32 MB is written again for an erasure in it.

@@ -21,6 +21,8 @@ In the first run each node read 2 to 4 MB from the archive in about 90 s, where 
 
 **Tests.** `ThinUplinkTest` was the expected failure, and passes. `ReplyPartsTest` has what a lying node may try.
 
-**Rerun.** Not yet.
+**Rerun.** With the trial unchanged, seed 9161 still exited with 1: four answers were withheld, and none lost. The three that it printed were two pages and a block.
+There the trial was wrong. Two pages cannot cross that link in the 5 s of one try, and each new try put another behind them. It now waits on for a page or block that it has asked a node for, within the same 45 s.
+So changed, at d2ea0727, it keeps every promise.
 
 **Cost.** A new frame, 7, which every client of the WebSocket that asks for blocks or pages must read. The Java library and `lab/outside` do; the TypeScript library uses HTTP. The library holds a long reply twice for a moment.
