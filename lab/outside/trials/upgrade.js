@@ -10,7 +10,7 @@ import { allServe } from '../trials.js';
 const VERSION = new URL('../../../protocol/src/main/java/coop/tidewater/protocol/Version.java', import.meta.url);
 
 /** Processes that run keep the old file. */
-async function installLater(federation) {
+export async function installLater(federation) {
   const [java] = await federation.labCommand('');
   const tool = (name, ...words) => promisify(execFile)(java.replace(/java$/, name), words, { cwd: federation.folder });
   const jar = federation.path('program/dist', readdirSync(federation.path('program/dist')).find((name) => name.startsWith('protocol-')));
