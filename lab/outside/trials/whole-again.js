@@ -1,5 +1,5 @@
 // "Until it has every block and post that is not released, a node is not back." With the archive stopped, each node in turn needs a snapshot, and is
-// struck again while it fills in, over slow links. Once /ready says 200 it must by itself give every such block and post, and receipts of those blocks.
+// struck again while it fills in, over slow links. Once /ready says 200 it must by itself give every such block and post, and their receipts and statements.
 // Use an odd seed, and `posts`. In the control it is not struck again.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ofOne } from '../faults/faults.js';
@@ -10,7 +10,8 @@ const DELAY_MILLIS = 60;
 const AWAY_MILLIS = 6_000;
 const FILLING_MILLIS = 20_000;
 const POSTS_PER_PAGE = 256;
-const RECEIPTS = 100;
+const LINES_PER_PAGE = 3_000;
+const [RECEIPTS, STATEMENTS] = [100, 5];
 /** With a snapshot every 16 blocks, a node knows only the last 4,096 blocks' actions by their ids. */
 const RECENT_ACTIONS = 3_000;
 
@@ -46,6 +47,10 @@ async function search(node, { height, position }, { recorder: { client, courier,
   const settled = courier.settled.filter((each) => each.position <= position && each.position > archivedPosition).slice(-RECENT_ACTIONS);
   await forEach(Array.from({ length: RECEIPTS }, () => random.pick(settled)), 4, ({ action, position }) =>
     demand({ position }, () => client.fetchReceipt(node, action.id), is('receipt')));
+  await forEach(Array.from({ length: STATEMENTS }, () => random.pick(settled)), 1, async ({ signer: account }) => {
+    let chain = (await demand({ account }, () => client.read(node, 'accounts', account, position), is('read')))?.value.lines;
+    while (chain?.position > archivedPosition) chain = (await demand({ account, upTo: chain.position }, () => client.lines(node, account, chain, LINES_PER_PAGE), is('lines')))?.before;
+  });
   log.announce('searched', { node, height, pages, released });
 }
 
