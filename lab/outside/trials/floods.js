@@ -13,6 +13,8 @@ import { now } from '../record/log.js';
 const SERVING_MILLIS = 10_000;
 const PREFIXES = 200;
 const PAUSE_MILLIS = 250;
+/** The metrics that show whether a flood has reached a node. */
+const FELT = /(?<=^commons_api_)(connections|evictions|memory|sent|problems.*bad-signature).*/gm;
 
 const post = (requests, body = join(...requests.map((request, tag) => join(varint(tag), request)))) =>
   join(Buffer.from(`POST /v1/batch?rosters=0 HTTP/1.1\r\nHost: node\r\nContent-Length: ${body.length}\r\n\r\n`), body);
@@ -68,8 +70,9 @@ export async function trouble({ federation, recorder: { client, courier, crowd, 
       }
     }
     const waits = (await Promise.all(asked)).map(({ millis }) => millis).sort((a, b) => a - b);
+    const metrics = await fetch(`http://${client.addresses[0]}/metrics`).then((answer) => answer.text()).catch(() => '');
     strangers.kill('SIGKILL');
-    log.announce('flooded', { medianMillis: waits[waits.length >> 1], mostMillis: waits.at(-1) });
+    log.announce('flooded', { medianMillis: waits[waits.length >> 1], mostMillis: waits.at(-1), felt: metrics.match(FELT) });
   }
 }
 
