@@ -9,7 +9,6 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
-import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
@@ -225,10 +224,7 @@ final class EqualActions {
 
     /** For when the rules refuse the new action or its key, as they do if an earlier one has just done the same. */
     private Optional<Done> doneLately(List<PendingFile> spent) {
-        // Of these two, only what holds now counts.
-        if (effect != Effect.SETS
-                || wanted instanceof Operation.Collect
-                || (wanted instanceof Operation.Vote vote && vote.motion() instanceof Motion.Halt)) {
+        if (effect != Effect.SETS || spent.isEmpty() || !new PresentState(session, account).holds(wanted)) {
             return Optional.empty();
         }
         Optional<Done> done = spent.stream()

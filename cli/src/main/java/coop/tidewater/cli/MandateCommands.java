@@ -131,13 +131,14 @@ final class MandateCommands {
                 hasFailed = true;
             }
         }
-        // The ledger has the last word: an action whose answer was lost may have been applied, and another may have
-        // come first.
-        int left = hasFailed ? duesFrom(payers, acting).payments().size() : 0;
-        if (left > 0) {
-            throw new CommandException(left + " of " + due.payments().size() + " payments are not proved to be made");
+        // The ledger has the last word: an action whose answer was lost may have been applied, another may have come
+        // first, and the first answer may have been too old to show all.
+        Dues left = duesFrom(payers, acting);
+        if (!left.payments().isEmpty()) {
+            throw new CommandException(left.payments().size() + " of "
+                    + Math.max(left.payments().size(), due.payments().size()) + " payments are not proved to be made");
         }
-        due.requireOfThisMonth();
+        left.requireOfThisMonth();
         acting.home().say(hasFailed ? "Nothing more is due." : "All that was due is paid.");
     }
 

@@ -59,6 +59,7 @@ final class MemberCommands {
                 if (found.frozen()) {
                     home.say("  frozen: it can be paid, but cannot act");
                 }
+                found.wards().forEach(ward -> home.say("  has voted as a guardian of " + AccountName.of(ward)));
                 found.roles()
                         .bySpace()
                         .forEach((space, role) -> home.say("  " + Words.of(role) + " in space " + space));

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -170,6 +171,31 @@ class RepeatsTest {
         losingItsAnswer(resign);
 
         assertThat(List.of(rent, terminal.run("net", resign))).allMatch(result -> result.exitCode() == 0);
+    }
+
+    @Test
+    void butNotIfWhatItDidHasBeenUndone() {
+        network.succeeds("space create Garden --as bob");
+        losingItsAnswer("space join 1 --as alice");
+        network.succeeds("space join 1 --as alice");
+        losingItsAnswer("space join 1 --as carol");
+        network.succeeds("space ban 1 carol --as bob");
+        assertThat(network.fails("space join 1 --as carol")).contains("banned");
+    }
+
+    @Test
+    void aCollectionAsksAtItsEndWhatIsDue() {
+        network.succeeds("mandate monthly Rent bob 300 --as alice");
+        var isFirst = new AtomicBoolean(true);
+        try (var behind = new FalseNode(asked -> {
+            if (asked.request() instanceof Request.Submit && isFirst.getAndSet(false)) {
+                network.succeeds("mandate monthly Gas bob 10 --as alice");
+            }
+            return network.ask(asked);
+        })) {
+            assertThat(network.fails("mandate collect alice --as bob --timeout 120 --node " + behind.listen()))
+                    .contains("not proved to be made");
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,16 @@ class WalletTest {
                 assertThat(kept.getFirst().path()).exists();
             }
         }
+    }
+
+    @Test
+    void anUpgradeThatIsProposedAgainIsEqualThoughItsTimeHasMoved() {
+        Action first = Action.sign(
+                Hash.ZERO, 0, SigningKey.generate(), 0, new Operation.Propose(new Change.Upgrade(2, 1_000)));
+        assertThat(PendingFile.asksFor(first, new Operation.Propose(new Change.Upgrade(2, 2_000))))
+                .isTrue();
+        assertThat(PendingFile.asksFor(first, new Operation.Propose(new Change.Upgrade(3, 1_000))))
+                .isFalse();
     }
 
     @Test
