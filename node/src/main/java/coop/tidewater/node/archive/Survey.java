@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,9 @@ final class Survey {
 
     /** Those that did not answer in time when they were last asked. They are asked last, so that one which hangs costs its time only once. */
     private final Set<NodeClient> silent = ConcurrentHashMap.newKeySet();
+
+    /** Those that had no say when something was taken for lost. */
+    private final Set<NodeClient> missed = ConcurrentHashMap.newKeySet();
 
     Survey(LedgerClient client) {
         this.client = client;
@@ -57,14 +63,10 @@ final class Survey {
 
     /** Empty if it is lost. It throws if that is not known. */
     private <T> Optional<T> ask(long first, Function<NodeClient, CompletableFuture<T>> request) {
-        if (!hasDiscovered) {
-            client.discover().join();
-            hasDiscovered = true;
-        }
-        var nodes = new ArrayList<>(client.nodes());
+        var nodes = new ArrayList<>(nodes());
         Collections.rotate(nodes, -(int) (first % nodes.size()));
         nodes.sort(Comparator.comparing(Set.copyOf(silent)::contains));
-        var doubts = new ArrayList<CompletionException>();
+        var doubts = new LinkedHashMap<NodeClient, CompletionException>();
         for (NodeClient node : nodes) {
             silent.remove(node);
             try {
@@ -77,7 +79,7 @@ final class Survey {
                     silent.add(node);
                 }
                 if (!saysItIsLacking(e)) {
-                    doubts.add(e);
+                    doubts.put(node, e);
                 }
             }
         }
@@ -87,12 +89,20 @@ final class Survey {
 
     /** Whether every node can have had its say just now. One that is down has not, nor one whose link is full of pages. */
     boolean doAllAnswer() {
-        return client.nodes().stream()
-                .allMatch(node -> node.status()
-                        .thenApply(status -> status.node().isServing())
-                        .orTimeout(PROMPT.toMillis(), TimeUnit.MILLISECONDS)
-                        .exceptionally(_ -> false)
-                        .join());
+        return client.nodes().stream().allMatch(Survey::answers);
+    }
+
+    /** Whether a node that was missed answers now. It says so once. */
+    boolean hasAnyReturned() {
+        return missed.removeIf(Survey::answers);
+    }
+
+    private static boolean answers(NodeClient node) {
+        return node.status()
+                .thenApply(status -> status.node().isServing())
+                .orTimeout(PROMPT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> false)
+                .join();
     }
 
     static boolean saysItIsLacking(CompletionException failure) {
@@ -117,29 +127,40 @@ final class Survey {
         return high;
     }
 
-    private long firstKeptFrom(long height) {
-        var answers = client.nodes().stream()
-                .map(node -> node.firstKeptBlock(height)
-                        .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS))
-                .toList();
-        long first = Long.MAX_VALUE;
-        var doubts = new ArrayList<CompletionException>();
-        for (CompletableFuture<Optional<Block>> answer : answers) {
-            try {
-                first = Math.min(
-                        first,
-                        answer.join().map(block -> block.header().height()).orElse(first));
-            } catch (CompletionException e) {
-                doubts.add(e);
-            }
+    /** The lowest block from there on that any node has on its own disk, or else the highest number. */
+    long firstKeptFrom(long height) {
+        var answers = new LinkedHashMap<NodeClient, CompletableFuture<Optional<Block>>>();
+        for (NodeClient node : nodes()) {
+            answers.put(
+                    node,
+                    node.firstKeptBlock(height)
+                            .orTimeout(Archiver.PATIENCE.giveUpAfter().toMillis(), TimeUnit.MILLISECONDS));
         }
+        var heights = new TreeSet<>(Set.of(Long.MAX_VALUE));
+        var doubts = new LinkedHashMap<NodeClient, CompletionException>();
+        answers.forEach((node, answer) -> {
+            try {
+                answer.join().ifPresent(block -> heights.add(block.header().height()));
+            } catch (CompletionException e) {
+                doubts.put(node, e);
+            }
+        });
         requireFewDoubts(doubts, answers.size());
-        return first;
+        return heights.first();
     }
 
-    private static void requireFewDoubts(List<CompletionException> doubts, int nodes) {
+    private List<NodeClient> nodes() {
+        if (!hasDiscovered) {
+            client.discover().join();
+            hasDiscovered = true;
+        }
+        return client.nodes();
+    }
+
+    private void requireFewDoubts(SequencedMap<NodeClient, CompletionException> doubts, int nodes) {
+        missed.addAll(doubts.keySet());
         if (2 * doubts.size() > nodes) {
-            throw doubts.getFirst();
+            throw doubts.firstEntry().getValue();
         }
     }
 }

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,44 @@ class ReleaseVoteTest extends WithAnArchive {
         node.phase = NodeStatus.Phase.SERVING;
         archiver.catchUp();
         assertThat(audit().blocks().blocks()).isEqualTo(4 * SEGMENT);
+    }
+
+    /** The archive's slow rounds are an hour apart here. One over a long gap takes as long. */
+    @Test
+    void whatOnlyANodeThatWasAwayHasIsTakenAsSoonAsItIsBack() throws Exception {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        passTo(3 * SEGMENT + 10);
+        ScriptedNode away = closedAfterwards(new ScriptedNode());
+        away.phase = NodeStatus.Phase.CATCHING_UP;
+        Runnable follow = () -> node.ledger
+                .blocks(away.ledger.applied().height() + 1, Long.MAX_VALUE)
+                .forEach(block -> {
+                    away.ledger.replay(block);
+                    away.ledger.certify(block.certified());
+                });
+        follow.run();
+        vote(new Change.ReleaseHistory());
+        passTo(4 * SEGMENT);
+        follow.run();
+        var seldom = new Archiver.Attester(ARCHIVIST, ScriptedNode.KEY, Duration.ofHours(1), _ -> {});
+        closedAfterwards(new Archiver(archive, Optional.empty(), clientOf(node, away), Optional.of(seldom)).start());
+        await(() -> archive.names().contains(Segment.nameOf(3)));
+        assertThat(archive.names()).doesNotContain(Segment.nameOf(0));
+
+        away.phase = NodeStatus.Phase.SERVING;
+
+        await(() -> LongStream.range(0, 4)
+                .allMatch(segment ->
+                        archive.size(Segment.nameOf(segment)).isPresent() && new Segment(archive, segment).isWhole()));
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        long dueNanos = System.nanoTime() + Duration.ofSeconds(120).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - dueNanos).as("time is left").isNegative();
+            Thread.sleep(20);
+        }
     }
 
     @Test
