@@ -16,6 +16,7 @@ import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
@@ -31,8 +32,10 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -271,6 +274,46 @@ class OldPostsTest {
             assertThat(read(ledger, 9).isErased()).isTrue();
             assertThat(read(ledger, volumePosts + 600).text()).asString().isEqualTo("new");
         }
+    }
+
+    /** After a vote it may have the only copy. */
+    @Test
+    void aSnapshotDoesNotHideTheReleasedVolumesThatANodeHas() {
+        var large = new Town((1 << Post.VOLUME_LEVELS) + 600);
+        Ledger donor = Ledger.open(large.genesis, large.founded.copy(), Runnable::run, ALWAYS);
+        large.perform(donor, AUTHOR, erasureOf(donor, 8));
+        large.vote(donor, new Change.ReleaseHistory());
+        Ledger ledger = Ledger.open(large.genesis, large.founded);
+
+        restore(ledger, donor);
+
+        assertThat(read(ledger, 9).text()).isEqualTo(Town.oldBody(9));
+        assertThat(read(ledger, 8).isErased()).isTrue();
+        assertThat(Town.read(ledger, new Query.OfPage(700)).orElseThrow().posts())
+                .hasSize(Post.PER_PAGE);
+        assertThat(erasureOf(ledger, 9).proof()).isPresent();
+    }
+
+    @Test
+    void aReadThatASnapshotOvertakesIsNotTakenForDamage() {
+        Ledger donor = open(town.founded.copy());
+        town.perform(donor, AUTHOR, Town.erasure(donor, 5));
+        MemoryStore disk = town.founded.copy();
+        var beforeReading = new ArrayDeque<Runnable>();
+        var store = (Store) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("get") && arguments[0] == Table.POST_BODIES) {
+                        Optional.ofNullable(beforeReading.poll()).ifPresent(Runnable::run);
+                    }
+                    return method.invoke(disk, arguments);
+                });
+        Ledger ledger = Ledger.open(town.genesis, store);
+        beforeReading.add(() -> restore(ledger, donor));
+
+        assertThatThrownBy(() -> read(ledger, 5)).isInstanceOf(NotHeldException.class);
+
+        town.order(ledger);
+        assertThat(read(ledger, 5).isErased()).isTrue();
     }
 
     private Ledger open(MemoryStore store) {
