@@ -39,17 +39,14 @@ final class Supervisor implements AutoCloseable {
     /** More than a start makes. */
     private static final int FILES_TO_START = 64;
 
-    private static final int MAX_REPAIRS_IN_A_ROW = 3;
-    private static final Duration RECOVERED_AFTER = Duration.ofMinutes(10);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
     private final NodeConfig config;
     private final Tap tap;
     private final LongSupplier freeBytes;
+    private final RepairLimit repairs = new RepairLimit();
     private volatile Node node;
     private boolean awaitsRoom;
-    private int repairsInARow;
-    private long repairedNanos = System.nanoTime();
     private String reported = "";
     private long reportedNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
 
@@ -128,13 +125,11 @@ final class Supervisor implements AutoCloseable {
             return;
         }
         boolean isDamage = isDamage(failure);
-        if (repairsInARow >= MAX_REPAIRS_IN_A_ROW || !(isDamage || failure instanceof DivergenceException)) {
+        if (!(isDamage || failure instanceof DivergenceException) || !repairs.allowsOne(System.nanoTime())) {
             return;
         }
-        repairsInARow = System.nanoTime() - repairedNanos > RECOVERED_AFTER.toNanos() ? 1 : repairsInARow + 1;
-        repairedNanos = System.nanoTime();
         // Only certified blocks reach the disk, so a first divergence is mended by forgetting what memory held.
-        boolean distrustsDisk = isDamage || repairsInARow > 1;
+        boolean distrustsDisk = isDamage || repairs.isRepeating();
         restartAfter(data -> "the evidence is in " + data.keepEvidence(String.valueOf(failure.getMessage()))
                 + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : ""));
     }
