@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "The node is still catching up, or has no seat. 'commons status' says what it waits for."
 
+      - alert: CommonsNodeNotBack
+        expr: commons_back == 0 and commons_serving == 1
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: "The node still lacks some history that only the nodes keep. Nobody should replace a disk or leave until it is back."
+
       - alert: CommonsNoNewBlocks
         expr: changes(commons_certified_height[2m]) == 0 and commons_serving == 1
         for: 2m
