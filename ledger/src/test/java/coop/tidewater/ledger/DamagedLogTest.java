@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +53,35 @@ class DamagedLogTest {
         assertThatThrownBy(() -> RocksStore.requireSound(folder))
                 .hasMessageContaining("has lost blocks that were synced");
         assertThat(log).hasBinaryContent(bytes);
+    }
+
+    /** RocksDB begins a second log when one table is full. The first stays, for what the other tables have in it. */
+    @Test
+    void aLostLogIsDamageThoughALaterOneIsWhole() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(Run.of(Table.BLOCK_HEADERS, 1, new byte[100])));
+            for (int key = 1; logs().size() < 2; key++) {
+                store.write(List.of(Run.of(Table.POST_BODIES, key, new byte[1 << 20])));
+            }
+            store.write(List.of(Run.of(Table.BLOCK_HEADERS, 2, new byte[100])));
+            store.sync();
+        }
+        Files.delete(logs().getFirst());
+
+        assertThatThrownBy(() -> RocksStore.requireSound(folder)).matches(DamagedLogTest::isDamage);
+        assertThatThrownBy(() -> RocksStore.open(folder).close()).matches(DamagedLogTest::isDamage);
+    }
+
+    private static boolean isDamage(Throwable failure) {
+        return failure instanceof StoreException store && store.isDamage();
+    }
+
+    private List<Path> logs() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .toList();
+        }
     }
 
     @Test
