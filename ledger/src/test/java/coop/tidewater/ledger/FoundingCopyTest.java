@@ -98,6 +98,23 @@ class FoundingCopyTest {
         }
     }
 
+    /** A node then fetches the state from its peers. A folder that is not there at all may only be mistyped. */
+    @Test
+    void aCopyThatWasCutShortIsDamaged() throws IOException {
+        try (Stream<Path> files = Files.list(founded)) {
+            Files.delete(files.filter(file -> file.getFileName().toString().startsWith("checkpoint"))
+                    .findAny()
+                    .orElseThrow());
+        }
+
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> Ledger.open(town.genesis, founded, data))
+                .matches(StoreException::isDamage);
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> Ledger.open(town.genesis, founded.resolve("mistyped"), data))
+                .matches(failure -> !failure.isDamage());
+    }
+
     private String allFiles() throws IOException {
         var all = new StringBuilder();
         try (Stream<Path> files = Files.list(founded)) {

@@ -56,8 +56,11 @@ public record FoundingFiles(Path folder) {
     }
 
     void requireWhole() {
-        if (!Files.isDirectory(folder) || of(Table.CHECKPOINT).isEmpty()) {
+        if (!Files.isDirectory(folder)) {
             throw new StoreException(folder + " does not hold a whole founding state");
+        }
+        if (of(Table.CHECKPOINT).isEmpty()) {
+            throw StoreException.damaged(folder + " does not hold a whole founding state");
         }
     }
 
