@@ -17,6 +17,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -53,10 +54,23 @@ final class Pruner {
         });
     }
 
+    /** A lower limit must free a full disk, on which no checkpoint comes. No snapshot from before this state is served any more. */
+    void opened(State atCheckpoint) {
+        long height = atCheckpoint.anchor().header().height();
+        Reach released = atCheckpoint.certifiedGovernance().archives().released();
+        pruneBlocks(height, released.height(), new TreeMap<>());
+        releasedPages.put(height, released.pages());
+        prunePosts(atCheckpoint, released.pages());
+    }
+
     void checkpointed(State state, long bytes) {
         BlockHeader block = state.anchor().header();
         Reach released = state.certifiedGovernance().archives().released();
-        pruneBlocks(block.height(), bytes, released.height());
+        count(block.height(), bytes);
+        pruneBlocks(
+                block.height(),
+                released.height(),
+                new TreeMap<>(Map.of(block.height(), new Encoder().varint(bytes).toBytes())));
         forgetUnindexedPages();
         releasedPages.put(block.height(), released.pages());
         if (releasedPages.size() > SnapshotStore.SNAPSHOTS) {
@@ -82,10 +96,8 @@ final class Pruner {
         return firstKeptHeight;
     }
 
-    private void pruneBlocks(long height, long bytes, long releasedHeight) {
-        count(height, bytes);
-        var sizes = new TreeMap<Long, byte[]>(
-                Map.of(height, new Encoder().varint(bytes).toBytes()));
+    /** @param sizes those that are still to be saved */
+    private void pruneBlocks(long height, long releasedHeight, SortedMap<Long, byte[]> sizes) {
         long prunedHeight = 0;
         while (keptBytes > maxBytes
                 && stretches.size() > Ledger.MIN_SNAPSHOTS
@@ -95,9 +107,11 @@ final class Pruner {
             prunedHeight = oldest.getKey();
             sizes.put(prunedHeight, new byte[0]);
         }
-        var batch = new Batch();
-        batch.add(Run.of(Table.HISTORY_SIZES, sizes));
-        disk.submit(batch);
+        if (!sizes.isEmpty()) {
+            var batch = new Batch();
+            batch.add(Run.of(Table.HISTORY_SIZES, sizes));
+            disk.submit(batch);
+        }
         if (prunedHeight > 0) {
             firstKeptHeight = prunedHeight;
             forgetBelow(prunedHeight);

@@ -276,6 +276,23 @@ class OldPostsTest {
         }
     }
 
+    /** On a full disk it never comes to another checkpoint. */
+    @Test
+    void aLowerLimitFreesWhatIsReleasedAtTheStart() {
+        MemoryStore store = town.founded.copy();
+        Ledger first = Ledger.open(town.genesis, store, Runnable::run, ALWAYS);
+        passHours(first, 20);
+        release(first, new Reach(10, 1));
+        assertThat(first.blocks(9, 1)).hasSize(1);
+
+        Ledger restarted = open(store);
+
+        assertThat(restarted.blocks(9, 1)).isEmpty();
+        assertThat(store.get(Table.POST_BODIES, 0)).isEmpty();
+        assertThat(restarted.blocks(11, 1)).hasSize(1);
+        assertThat(read(restarted, Post.PER_PAGE).text()).isEqualTo(Town.oldBody(Post.PER_PAGE));
+    }
+
     /** After a vote it may have the only copy. */
     @Test
     void aSnapshotDoesNotHideTheReleasedVolumesThatANodeHas() {
