@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.lines.LineGroup;
 import coop.tidewater.ledger.lines.SheetDirectory;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.archive.ArchiveServer;
+import coop.tidewater.node.archive.ListedArchives;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.proof.Receipt;
@@ -112,6 +114,29 @@ class HostileArchiveUseTest extends WithAnArchive {
 
         assertThat(client.entryAt(paid.position())).succeedsWithin(Duration.ofSeconds(60));
         assertThat(sheetsRead).hasPositiveValue();
+    }
+
+    /** It claims to lack the thing, which is no lie that a node could prove. All archives share one ration of its link. */
+    @Test
+    void anArchiveThatSendsMuchAndGivesNothingIsAskedAfterTheOthers() throws IOException {
+        start(new ScriptedNode());
+        listTheArchive();
+        archive.put("thing", new byte[1_000]);
+        var wasteful = new Store();
+        wasteful.put("padding", new byte[4 << 20]);
+        Address liars = FreePorts.next();
+        closedAfterwards(new ArchiveServer(wasteful, liars));
+        vote(new Change.SetArchive(LIAR, "http://" + liars));
+        var archives = new ListedArchives(node.ledger);
+
+        for (int i = 0; i < 40; i++) {
+            archives.fromAny("the thing", reader -> {
+                var _ = reader.range("padding", 0, 4 << 20);
+                return reader.range("thing", 0, 1_000).orElseThrow(() -> new ArchivedException("it lacks it"));
+            });
+        }
+
+        assertThat(wasteful.readBytes.sum() >> 22).as("times that it was asked").isLessThanOrEqualTo(5);
     }
 
     /** A catalogue of one volume. Its index names many parts, and each part many sheets, all of which might have account 0's lines. */
