@@ -119,6 +119,39 @@ class ArchiveFaultsTest extends WithAnArchive {
         assertThat(caughtUp().held()).isEqualTo(new Reach(Segment.BLOCKS, 0));
     }
 
+    @Test
+    void anAuditFailsAnArchiveThatHasLostItsLinesOrItsProgress() throws IOException {
+        start(new ScriptedNode());
+        pay();
+        passTo(Segment.BLOCKS);
+        caughtUp();
+
+        archive.names().stream().filter(name -> name.startsWith("lines/")).forEach(archive::delete);
+        assertThatThrownBy(this::audit).hasMessageContaining("lines up to block 64");
+        archive.delete("progress");
+        assertThatThrownBy(this::audit).hasMessageContaining("does not say how far it goes");
+
+        caughtUp();
+        assertThat(audit().linesHeight()).isEqualTo(Segment.BLOCKS);
+    }
+
+    @Test
+    void aGenesisWithAFlippedBitIsMendedAndAnotherNetworksArchiveIsLeftAlone() throws IOException {
+        start(new ScriptedNode());
+        passTo(Segment.BLOCKS);
+        caughtUp();
+        byte[] genesis = archive.bytesOf("genesis");
+
+        archive.flip("genesis", genesis.length - 1);
+        newArchiver().scrub(0);
+        assertThat(archive.bytesOf("genesis")).isEqualTo(genesis);
+
+        client = clientOf(closedAfterwards(new ScriptedNode(MEMBERS + 1)));
+        assertThatThrownBy(this::newArchiver).hasMessageContaining("is not of network");
+        archive.delete("progress");
+        assertThatThrownBy(this::newArchiver).hasMessageContaining("is not of network");
+    }
+
     /** A lying node carries a member's post and one forged item in the same event. */
     @Test
     void noBlockHoldsATextOnceItIsErased() throws IOException {
