@@ -34,7 +34,8 @@ export class Bookkeeper {
 
   /** With every fault healed, each node by itself must give whatever it is asked for, the very first receipt and a bounced payment's too. */
   recallEverywhere() {
-    const { settled } = this.#courier;
+    const first = this.#courier.givenUp.position + 1;
+    const settled = this.#courier.settled.filter(({ position }) => position >= first);
     const dueMillis = now() + FINAL_MILLIS;
     const some = (count, draw) => Array.from({ length: count }, draw);
     return Promise.all(this.#client.nodes.map(async (node) => {
@@ -47,7 +48,7 @@ export class Bookkeeper {
       };
       const actions = [settled[0], settled.find(({ verdict }) => verdict !== 0), ...some(FINAL_RECEIPTS, () => this.#random.pick(settled))];
       for (const { signer, number } of actions) await insist(() => this.#client.entryOf(node, signer, number));
-      for (const position of [1, ...some(FINAL_RECEIPTS, () => this.#random.between(1, this.#client.highest.position))]) {
+      for (const position of [first, ...some(FINAL_RECEIPTS, () => this.#random.between(first, this.#client.highest.position))]) {
         await insist(() => this.#client.entryAt(node, position));
       }
       for (const { signer } of some(FINAL_STATEMENTS, () => this.#random.pick(settled))) await this.#statement(signer, Infinity, insist);
@@ -58,7 +59,7 @@ export class Bookkeeper {
     const read = await ask((node) => this.#client.read(node, 'accounts', account));
     if (read?.kind !== 'read') return;
     let [chain, lines] = [read.value.lines, []];
-    while (chain.position > 0 && lines.length < mostLines) {
+    while (chain.position > this.#courier.givenUp.position && lines.length < mostLines) {
       const page = await ask((node) => this.#client.lines(node, account, chain, Math.min(mostLines, 10 * LINES_PER_STATEMENT)));
       if (page?.kind !== 'lines') break;
       [chain, lines] = [page.before, [...page.lines, ...lines]];

@@ -11,12 +11,14 @@ import { comesTrue } from '../trials.js';
 const HOLD_MILLIS = 15_000;
 const CATCHING_UP_MILLIS = 120_000;
 
-export async function prepare({ federation, recorder: { council, courier, log }, archives, spareAddress }) {
+/** `stores` has, by seat, the further words and environment of an archive that keeps no folder. */
+export async function prepare({ federation, recorder: { council, courier, log }, archives, spareAddress }, stores = {}) {
   for (const seat of [1, 2]) {
     const [stewardKeys, keys] = [keyPair(), keyPair()];
     const steward = { account: await council.appointSteward(stewardKeys, seat), keys: stewardKeys, nextNumber: 0 };
     const { created } = await courier.perform(steward, operations.enrol(keys));
     archives.push(new Archive(federation, spareAddress(seat), log, `archivist${seat}`));
+    Object.assign(archives.at(-1).further, stores[seat]);
     await archives.at(-1).list({ account: created - 1, keys }, council);
   }
   await council.decide(() => changes.requireArchives(2));

@@ -53,10 +53,12 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     return demand(what, about, askOnce, isGood);
   };
   const is = (...kinds) => ({ kind }) => kinds.includes(kind);
-  const sample = Array.from({ length: RECEIPTS }, () => random.pick(courier.settled));
+  const { givenUp } = courier;
+  const owed = courier.settled.filter(({ position }) => position > givenUp.position);
+  const sample = Array.from({ length: RECEIPTS }, () => random.pick(owed));
 
   const blocks = async () => {
-    for (let next = 1; next <= height; ) {
+    for (let next = givenUp.height + 1; next <= height; ) {
       next += (await demandLong('block', { height: next }, (node) => client.blocks(node, next), ({ count }) => count > 0))?.count ?? SEGMENT_BLOCKS;
     }
   };
@@ -69,7 +71,7 @@ export async function recall({ recorder, random }, isArchived, height = recorder
   const statement = async ({ account }) => {
     const read = await demand('account', { account }, (node) => client.read(node, 'accounts', account), is('read'));
     let [chain, lines] = [read.value.lines, []];
-    while (chain.position > 0) {
+    while (chain.position > givenUp.position) {
       const page = await demand('statement', { account, upTo: chain.position }, (node) => client.lines(node, account, chain, LINES_PER_PAGE), is('lines'));
       if (!page) break;
       [chain, lines] = [page.before, [...page.lines, ...lines]];
@@ -80,7 +82,7 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     const { posts: count } = await demand('page', {}, (node) => client.page(node, 2 ** 20), is('page'));
     const fullPages = Math.floor(count / POSTS_PER_PAGE);
     const toRead = Array.from({ length: count % POSTS_PER_PAGE }, (_, place) => fullPages * POSTS_PER_PAGE + place);
-    await forEach(Array(fullPages).keys(), AT_ONCE, async (page) => {
+    await forEach([...Array(fullPages).keys()].slice(givenUp.pages), AT_ONCE, async (page) => {
       const isGiven = await demandLong('page', { page }, (node) => client.page(node, page), is('page'));
       toRead.push(...Array.from({ length: POSTS_PER_PAGE }, (_, place) => page * POSTS_PER_PAGE + place).filter(() => !isGiven || random.chance(0.02)));
     });
