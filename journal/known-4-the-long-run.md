@@ -12,6 +12,8 @@ calls every later copy a repeat. The runner was then ended for lack of memory (l
 - That alone is a lottery among the storm's copies. So the door notes when each action was first repeated (`RepeatLog`). If it still comes after the age of the node's queue, it is *overdue*,
   and is treated as a first copy, at the door and in the mempool. The nodes still merge its copies.
 
+Of the time that actions stood at the door, 30 s at most count toward that age. The first form of the fix believed any, so a client that kept one action standing there could have put off everybody's repeats.
+
 Taking every repeat would be simpler, but each node would then check and hold every waiting action.
 
 **Tests.** `OneCoopsFloodTest`: its expected failure passes unchanged, and a new case has the member in the flooding co-op. `OverloadStarvationTest.aClientThatOnlyRepeatsGetsInOnceItsCopyIsOverdue` has the real door,

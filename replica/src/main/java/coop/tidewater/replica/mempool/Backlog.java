@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.MODEST_BYTES;
 import static coop.tidewater.replica.Tuning.PATIENCE_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.AdmissionPolicy.Pressure;
 import coop.tidewater.replica.host.FairQueue;
@@ -142,7 +143,8 @@ final class Backlog {
                 .mapToLong(head -> nowMillis - head.queuedMillis + head.action.waitedMillis())
                 .max()
                 .orElse(0);
-        long oldestMillis = isEmpty() ? 0 : Math.max(waitedMillis, nowMillis - byAge.getFirst().queuedMillis);
+        long ageMillis = isEmpty() ? 0 : nowMillis - byAge.getFirst().queuedMillis;
+        long oldestMillis = Math.max(waitedMillis, ageMillis);
         long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
         window.steer(nowMillis, load, waitedMillis, heldBytes, spanMillis);
         boolean isSwamped = window.isLimited() && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
@@ -167,7 +169,10 @@ final class Backlog {
         costByCoop.forEach(
                 (coop, held) -> coops.merge(coop, held >= freeBytes ? Pressure.FULL : Pressure.NONE, Pressure::max));
         coops.values().removeIf(Pressure.NONE::equals);
-        long patienceMillis = PATIENCE_MILLIS + load.lagMillis() + Math.max(oldestMillis, doorMillis);
+        // A client can make its own action stand at the door for any time, so only so much of that is believed.
+        long believedMillis = ageMillis + Request.MAX_WAIT.toMillis();
+        long patienceMillis =
+                PATIENCE_MILLIS + load.lagMillis() + Math.min(Math.max(oldestMillis, doorMillis), believedMillis);
         admission = new AdmissionPolicy(
                 freeBytes > 0 ? Submission.TAKEN : Submission.OVERLOADED, patienceMillis, coops, accounts);
     }

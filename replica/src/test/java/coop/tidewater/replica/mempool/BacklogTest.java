@@ -95,6 +95,15 @@ class BacklogTest {
         assertThat(IntStream.of(takenByCoop).skip(1).sum()).isLessThan(left / 5);
     }
 
+    /** A client decides that, by not reading its answers. */
+    @Test
+    void anActionThatStoodAtTheDoorForAnHourDoesNotPutOffEveryRepeatAsLong() {
+        backlog.add(new IncomingAction(new Item(new byte[PAYMENT_BYTES]), 0, 1, 1, 1, false, 3_600_000), 0);
+        backlog.review(0, lagging(0));
+
+        assertThat(backlog.admission().patienceMillis()).isLessThan(40_000);
+    }
+
     @Test
     void whatAnEpochLeftUnorderedGoesFirstButNotAllAtOnce() {
         IntStream.range(0, 2_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
