@@ -12,9 +12,10 @@ In `long-run.json` the runner was once ended for lack of memory.
 - Its heap began at 12 GB and could grow to 32, and the thread that needs a page pays for it. In a small trial, filling 2 GB took a thread 1.3 s where the heap had to grow, and 0.12 s where it had not.
   That this began the stall is likely, and not proved: that run kept no log of its collector.
 
-**Fix.** A turn sends at most 512 requests. The heap is fixed, at 24 GB on a large machine. Open requests get half of it: retries are put off first, and then new requests are given up unsent.
+**Fix.** A turn sends at most 512 requests. The heap is fixed, at 24 GB on a large machine. Open requests get half of it: retries of what has a call under way are put off first, then all others, and new requests are given up unsent.
+The first form of this put all retries off alike, and so could itself starve members whose first node was down.
 The report counts both, and says that the runner was a bottleneck if either happened or it was late, whether or not anybody went unserved.
 
-**Tests.** `VerdictTest.theRunnerBoundsWhatItHasOpenAndSaysSo` and `aRunnerThatIsLateSaysSoAndNoOther`. The turn and the heap have no test. [Journal 491](491-the-loads-run-again.md) has the reruns.
+**Tests.** `VerdictTest.theRunnerBoundsWhatItHasOpenAndSaysSo`, `callsThatHangDoNotUseUpTheRoomOfThoseWhoWereRefused` and `aRunnerThatIsLateSaysSoAndNoOther`. The turn and the heap have no test. [Journal 491](491-the-loads-run-again.md) has the reruns.
 
 **Cost.** Where it runs out of room, the runner's storm is smaller than the workload asks for.

@@ -61,9 +61,9 @@ final class Errands {
         return open;
     }
 
-    /** Retries get only the room that is left when each open errand has one call. */
-    boolean mayRetry() {
-        boolean hasRoom = openCalls < (long) open + mostOpen / 2;
+    /** One that has a call under way gives way first, or the runner would starve those whom the nodes have refused. */
+    boolean mayRetry(boolean isUnderWay) {
+        boolean hasRoom = openCalls < (isUnderWay ? mostOpen : 2L * mostOpen);
         if (!hasRoom) {
             tally.count(Tally.RETRIES_WITHHELD);
         }
