@@ -11,7 +11,7 @@ A's retry or a new payment, and "A fails, B starts" the same whether B is a repe
 say which is meant. A file is removed only by the command that made it, as its last step, and only if no other command has found it. The lock, the 30 minutes for payments, and the special cases of `send` and `outcome` are gone.
 
 Rejected: remembering every payment for ever. It would also cover a command that is killed between its last step and its exit, when it has shown and saved the receipt; but every second equal payment would be refused, with no fault at all.
-Short of that no rule can cover it, since such a command leaves what one that ended leaves. `--sign-only` and `send` have no such moment.
+Short of that no rule can cover it, since such a command leaves what one that ended leaves. On a busy machine that moment lasted 15 to 20 ms, which is the JVM ending; none of 51 random kills hit it. `--sign-only` and `send` have no such moment.
 
 The page needs no change: it refuses an equal payment while one waits, and never shows one action's receipt for another. The libraries take nothing for a repeat.
 
