@@ -7,6 +7,7 @@ import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
@@ -119,12 +120,25 @@ final class AuditCommand implements Task {
         }
     }
 
-    private static Audit.Report audit(Ledger kept, Optional<Path> foundingState, Path scratch) {
-        if (foundingState.isEmpty()) {
-            return Audit.of(kept, Optional.empty());
+    private Audit.Report audit(Ledger kept, Optional<Path> foundingState, Path scratch) {
+        Optional<Ledger> founded = foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
+        try {
+            return Audit.of(kept, founded);
+        } finally {
+            founded.ifPresent(Ledger::close);
         }
-        try (Ledger founded = Ledger.open(kept.genesis(), foundingState, scratch, Cadence.STANDARD, 0)) {
-            return Audit.of(kept, Optional.of(founded));
+    }
+
+    private Optional<Ledger> foundUnlessDamaged(Genesis genesis, Path foundingState, Path scratch) {
+        try {
+            return Optional.of(Ledger.open(genesis, Optional.of(foundingState), scratch, Cadence.STANDARD, 0));
+        } catch (StoreException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+            home.say("The founding state in " + foundingState
+                    + " is damaged: put it back from the backup. The ledger is checked without it.");
+            return Optional.empty();
         }
     }
 

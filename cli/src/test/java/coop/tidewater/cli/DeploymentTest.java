@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -69,6 +70,24 @@ class DeploymentTest {
         }
         assertThat(get("/health")).contains("serving");
         assertThat(get("/ready")).contains("serving");
+    }
+
+    /** A ledger shares files with its founding state. So that stays damaged when a node has mended itself. */
+    @Test
+    void anAuditNamesADamagedFoundingStateAndChecksTheLedgerWithoutIt() throws IOException {
+        network.stopFirst();
+        try (Stream<Path> files = Files.list(network.config().foundingState().orElseThrow())) {
+            Path accounts = files.filter(file -> file.getFileName().toString().startsWith("accounts"))
+                    .findAny()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(accounts);
+            bytes[20] ^= 1;
+            Files.delete(accounts);
+            Files.write(accounts, bytes);
+        }
+
+        assertThat(network.succeeds("audit " + network.files.configFile()))
+                .contains("is damaged: put it back from the backup", "Nothing differs");
     }
 
     private static Set<String> metricsIn(String text) {
