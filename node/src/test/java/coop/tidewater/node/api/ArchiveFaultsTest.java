@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.store.Store;
+import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -150,6 +152,68 @@ class ArchiveFaultsTest extends WithAnArchive {
         assertThatThrownBy(this::newArchiver).hasMessageContaining("is not of network");
         archive.delete("progress");
         assertThatThrownBy(this::newArchiver).hasMessageContaining("is not of network");
+    }
+
+    @Test
+    void aSeedsPageIsOfUseThoughOneOfItsPostsWasErasedSince() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        postPages(2, Post.NONE);
+        passTo(Segment.BLOCKS);
+        var backup = new Store();
+        new Archiver(backup, Optional.empty(), client, Optional.empty()).catchUp();
+        node.order(List.of(node.sign(0, client.erasureOf(300).join())));
+        node.order(List.of(node.sign(ARCHIVIST, new Operation.Attest(new Reach(Segment.BLOCKS, 2)))));
+        dropWhatIsReleased();
+
+        var archiver = new Archiver(archive, Optional.of(backup), client, Optional.empty());
+        archiver.catchUp();
+
+        assertThat(archiver.held().pages()).isEqualTo(2);
+        assertThat(read(301)).isEqualTo(textOf(301));
+        assertThat(archive.names())
+                .noneMatch(name -> new String(archive.bytesOf(name), ISO_8859_1).contains("post 300."));
+        assertThat(audit().pages()).isEqualTo(2);
+    }
+
+    @Test
+    void anArchiveMayWriteAPageAnewInALaterEpochWhileItIsAudited() throws IOException {
+        start(new ScriptedNode());
+        postPages(1, Post.NONE);
+        passTo(Segment.BLOCKS);
+        Archiver archiver = caughtUp();
+        var begun = new ArchiveAudit(archive, node.network);
+
+        node.admitAnotherSeat();
+        node.order(List.of(node.sign(0, client.erasureOf(7).join())));
+        archiver.catchUp();
+
+        assertThat(begun.run(Optional.empty()).pages()).isOne();
+    }
+
+    /** As in a copy that was made while it ran. The nodes drop what it attests to. */
+    @Test
+    void itFillsItsHolesBeforeItFirstAttests() throws Exception {
+        start(new ScriptedNode());
+        listTheArchive();
+        postPages(1, Post.NONE);
+        passTo(2 * Segment.BLOCKS);
+        caughtUp();
+        List<String> lost = List.of(Segment.nameOf(1), ArchivedPosts.pageName(0));
+        lost.forEach(archive::delete);
+        var heldAtAttesting = new CompletableFuture<List<String>>();
+        archive.onRead = name -> {
+            if (name.startsWith("blocks/") && Thread.currentThread().getName().equals("archive-scrubber")) {
+                heldAtAttesting.join();
+            }
+        };
+
+        var attester = new Archiver.Attester(
+                ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, _ -> heldAtAttesting.complete(archive.names()));
+        closedAfterwards(new Archiver(archive, Optional.empty(), client, Optional.of(attester)).start());
+        closedAfterwards(() -> heldAtAttesting.complete(List.of()));
+
+        assertThat(heldAtAttesting.get(60, TimeUnit.SECONDS)).containsAll(lost);
     }
 
     /** A lying node carries a member's post and one forged item in the same event. */
