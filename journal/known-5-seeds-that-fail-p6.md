@@ -4,7 +4,8 @@ Known from [journal 480](480-seeds-that-aim-at-the-pacing.md), and from a review
 
 **70102998 and 70105404: the check was wrong.** "The operators had not got their motions through." Blocks came throughout, about one a second, and every member's action had its receipt. But five and seven motions, which go one after another
 and took 20 to 30 s each among withholders, had the same 120 s as one.
-Now the first motion after the healing has those 120 s, each later one 60 s, and the nodes 60 s after the last. Members' actions get no more time. So a plan's length no longer counts against it, and a stall of 70 s, which could pass before, fails.
+Now the first motion after the healing has those 120 s, and each later one 60 s. If they are through within the 120 s, all is as before. If not, only the nodes that they name get more time: 60 s after their own.
+(The first version gave that to all nodes, and a tester showed that it let one stay out for 140 s.) So a plan's length no longer counts against it, and a stall of 70 s, which could pass before, fails.
 `FailedSeedsTest.seed70105404ManyMotionsAmongWithholders` failed before and passes; `PatienceTest` shows the stall.
 
 **70110883: the system was.** A node never got its last page of older posts. Peers sent it at the 200 Mbit/s that they were told into links of 48, the queue of 1.3 MB overflowed, the link closed, and the next try went the same way.

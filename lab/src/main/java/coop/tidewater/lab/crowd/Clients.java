@@ -96,7 +96,11 @@ public final class Clients {
     }
 
     public boolean areDone() {
-        return errands.open() == 0 && payRuns.stream().allMatch(PayRun::isOver);
+        return errands.open() == 0 && haveEndedTheirPayRuns();
+    }
+
+    public boolean haveEndedTheirPayRuns() {
+        return payRuns.stream().allMatch(PayRun::isOver);
     }
 
     /** Of all the actions so far, each counted once. */

@@ -26,12 +26,15 @@ final class Operators {
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
     private final Map<Long, Long> actionsSigned = new HashMap<>();
+
+    /** By the node that it named, when a motion last went through. */
+    private final Map<Integer, Long> throughMicros = new HashMap<>();
+
     private @Nullable Candidate candidate;
     private boolean isMoving;
     private int keysMade;
     private int actionsOpen;
     private long position;
-    private long lastMotionMicros = -1;
 
     Operators(World world) {
         this.world = world;
@@ -44,7 +47,13 @@ final class Operators {
 
     /** When a motion last went through, or -1. */
     long lastMotionMicros() {
-        return lastMotionMicros;
+        return throughMicros.values().stream().max(Long::compare).orElse(-1L);
+    }
+
+    /** Whether a motion names the node that is still to go through, or has since that time. */
+    boolean haveNamed(int node, long sinceMicros) {
+        return motions.stream().anyMatch(motion -> motion.node() == node)
+                || throughMicros.getOrDefault(node, -1L) > sinceMicros;
     }
 
     int actionsOpen() {
@@ -71,7 +80,9 @@ final class Operators {
                         default -> further(motion, ledger);
                     }
                 });
-        lastMotionMicros = motions.size() < before ? nowMicros : lastMotionMicros;
+        if (motions.size() < before) {
+            throughMicros.put(motion.node(), nowMicros);
+        }
     }
 
     private void move(Machine machine, Governance governance) {

@@ -7,7 +7,10 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator's own demand for progress, when it takes the network to have healed and it has not. */
 class PatienceTest {
@@ -35,5 +38,26 @@ class PatienceTest {
             assertThat(violation.promise()).isEqualTo(Promise.P6);
             assertThat(violation.examples().getFirst()).contains("motions");
         });
+    }
+
+    /** Whether they are through within the two minutes, or go on beyond. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void motionsGiveNoTimeToANodeThatTheyDoNotName(int motions) {
+        var script = new Script(5);
+        IntStream.range(0, motions).forEach(node -> script.moving(100 + 45 * node, Membership.Kind.MOVE, node));
+        script.during(0.2, 1, new SimFault.ForGood(new Wiretap(3, machine -> new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (machine.nowMillis() >= 140_000) {
+                    replica.pass(peer, message);
+                }
+            }
+        })));
+
+        assertThat(script.run(1).violations())
+                .singleElement()
+                .satisfies(
+                        violation -> assertThat(violation.examples().getFirst()).contains("node 3"));
     }
 }
