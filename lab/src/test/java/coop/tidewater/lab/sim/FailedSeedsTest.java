@@ -126,6 +126,16 @@ class FailedSeedsTest {
     }
 
     @Test
+    void seed82003704AHoardTakesMinutesToCrossThinLinks() {
+        passes(RandomPlan.of(82_003_704, Edition.NEWEST), "4.268 s to 9.562 s");
+    }
+
+    @Test
+    void seed82003972ASlowLedgerIsGivenTheCostlyItemsOfTwoLiars() {
+        passes(RandomPlan.of(82_003_972, Edition.NEWEST), "1.404 s to 7.300 s");
+    }
+
+    @Test
     void seed11082884TheOnlyNodeThatKnowsOfAForkIsHeldBehindTheBlocks() {
         passes(RandomPlan.of(11_082_884, Edition.PACED), "6.299 s to 6.958 s");
     }

@@ -52,6 +52,24 @@ class AvailabilityTest {
         assertThat(node.mayBuildOn(hoard.get(FITTING - 1))).isTrue();
     }
 
+    /** A whole pledge would take it minutes to hand out. */
+    @Test
+    void behindAThinUplinkItBuildsOnLess() {
+        var thin = new Availability(
+                node.roster,
+                Pace.of(7, 25, 100_000, true),
+                0,
+                node.graph,
+                node.tips,
+                node.durability,
+                node.host.counters);
+        List<Event> hoard = node.isPushed(chain(LIAR, 2));
+        hoard.forEach(thin::admitted);
+
+        assertThat(thin.affordable(List.of(hoard.getLast().ref()))).isEmpty();
+        assertThat(thin.affordable(List.of(hoard.getFirst().ref()))).isNotEmpty();
+    }
+
     /** Or a liar could keep it off its honest peers' events, by showing it a dead end. */
     @Test
     void whatItHasNotBuiltOnTakesNoRoom() {
@@ -371,7 +389,7 @@ class AvailabilityTest {
             graph = new Hashgraph(seats, Rules.standard(seats));
             tips = new Tips(roster, pace, graph, host.reputation, host);
             durability = new Durability(host.effects);
-            availability = new Availability(roster, 0, graph, tips, durability, host.counters);
+            availability = new Availability(roster, pace, 0, graph, tips, durability, host.counters);
             var slowdown = new Slowdown(seats, roster.tolerated(), 0, pace.eventMillis(), graph::decidedRound);
             buffer = new EventBuffer(
                     roster,
