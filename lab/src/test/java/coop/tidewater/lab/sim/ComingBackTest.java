@@ -197,6 +197,38 @@ class ComingBackTest {
         assertThat(result.counts().of(Counters.Mark.FORKERS_FOUND)).isZero();
     }
 
+    /** Its former self may have signed in the next epoch too. Here only one peer's word reaches it before that begins. */
+    @Test
+    void andDoesNotForgetThatWhenTheEpochEnds() {
+        var isWitness = new ArrayList<Boolean>();
+        Middleman tap = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (!(message instanceof Message.Status status && status.epoch() == 0 && peer != 1)) {
+                    replica.pass(peer, message);
+                }
+            }
+
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                if (message instanceof Message.Status status && status.epoch() == 1) {
+                    isWitness.add(status.isWitness());
+                }
+                links.pass(peer, message);
+            }
+        };
+        Result result = new Script(7)
+                .during(3, 3.01, new SimFault.Backup(List.of(3)))
+                .during(4, 12, new Wiretap(3, _ -> tap))
+                .during(4.3, 4.4, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.ROLLBACK))
+                .moving(6, Membership.Kind.REMOVE, 6)
+                .moving(10, Membership.Kind.ADMIT, 6)
+                .run(12);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(isWitness).startsWith(false).endsWith(true);
+    }
+
     /** From second 4, node 3's events reach only node 1, which nobody hears. */
     private static Result restoreInAStall(double backupSeconds, SimFault.LostDisk.Loss loss) {
         return new Script(4)

@@ -1,0 +1,310 @@
+package coop.tidewater.replica.create;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.create.DoubleSignGuard.Situation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A search of all that four nodes can sign, through one change of epoch, while they crash, lose their disks or get old ones back. The
+ * {@link DoubleSignGuard} is the real one, and what feeds it is modelled. An earlier rule is brought back by feeding it as that rule did.
+ *
+ * <p>The enemy chooses who answers and how much of the graph a node sees. A liar signs every round, and answers that it has seen none.
+ * Left out: more than one event a round, and answers that come at different times.
+ */
+class DoubleSignModelTest {
+    private static final int NODES = 4;
+    private static final int SUPERMAJORITY = 3;
+    private static final int NONE = -1;
+    private static final int LAST_ROUND = 4;
+    private static final int LAST_ROUND_OF_THE_NEXT_EPOCH = 1;
+    private static final long LONG_AFTER_MILLIS = 60_000;
+
+    /** Two make eight million states, and take a minute. */
+    private static final int FAULTS_THROUGH_A_CHANGE = Integer.getInteger("commons.faults", 1);
+
+    private enum Rule {
+        ONLY_WITNESSES_ANSWER,
+        THE_EPOCH_IS_SEEN_TO_GO_ON,
+        A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS,
+        /** The file beside the key, or the operator, tells a node that its disk is old. */
+        OLD_DISKS_ARE_KNOWN
+    }
+
+    /** The highest round that a node has signed in an epoch, and the highest that its disk knows of. */
+    private record Chain(int signed, int logged) {
+        static final Chain EMPTY = new Chain(NONE, NONE);
+    }
+
+    /** @param openSince the round of its first event since it started in this epoch */
+    private record Node(
+            Chain first,
+            Chain next,
+            boolean isInNext,
+            boolean isOriginal,
+            int openSince,
+            int answers,
+            int highestAnswer) {
+        static final Comparator<Node> ANY_ORDER = Comparator.comparingInt(Node::hashCode);
+
+        Chain chain(boolean ofNext) {
+            return ofNext ? next : first;
+        }
+
+        static Node started(Chain first, Chain next, boolean isInNext, boolean isOriginal) {
+            return new Node(first, next, isInNext, isOriginal, NONE, 0, NONE);
+        }
+
+        @Override
+        public int hashCode() {
+            int[] parts = {
+                first.signed, first.logged, next.signed, next.logged, openSince, answers, highestAnswer,
+            };
+            int code = (isInNext ? 2 : 0) + (isOriginal ? 1 : 0);
+            for (int part : parts) {
+                code = code * 8 + part + 1;
+            }
+            return code;
+        }
+    }
+
+    /** The honest nodes are alike, so they are kept sorted. */
+    private record State(List<Node> honest, int faultsLeft) {
+        State with(int index, Node node, int faults) {
+            var nodes = new ArrayList<>(honest);
+            nodes.set(index, node);
+            nodes.sort(Node.ANY_ORDER);
+            return new State(nodes, faultsLeft - faults);
+        }
+    }
+
+    @Test
+    void noHonestNodeForksThroughAChangeOfEpoch() {
+        assertThat(forks(EnumSet.allOf(Rule.class), 1, FAULTS_THROUGH_A_CHANGE)).isFalse();
+    }
+
+    @Test
+    void norWithinOneEpochIfMostDisksAreLost() {
+        assertThat(new Search(EnumSet.allOf(Rule.class), 1, LAST_ROUND).forks(3))
+                .isFalse();
+        assertThat(new Search(EnumSet.allOf(Rule.class), 0, LAST_ROUND).forks(2))
+                .isFalse();
+    }
+
+    /** The bug operate-1. */
+    @Test
+    void oneDoesIfEmptiedNodesAnswer() {
+        Set<Rule> asThen = without(Rule.ONLY_WITNESSES_ANSWER, Rule.A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS);
+
+        assertThat(new Search(asThen, 0, LAST_ROUND).forks(2)).isTrue();
+        assertThat(new Search(without(Rule.A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS), 0, LAST_ROUND).forks(2))
+                .isFalse();
+        assertThat(new Search(without(Rule.ONLY_WITNESSES_ANSWER), 1, LAST_ROUND).forks(2))
+                .isTrue();
+    }
+
+    /** The bug order-7. */
+    @Test
+    void orIfTheEpochMayHaveEnded() {
+        assertThat(forks(without(Rule.THE_EPOCH_IS_SEEN_TO_GO_ON), 1, 1)).isTrue();
+    }
+
+    /** The bug rescue-7. */
+    @Test
+    void orIfAnEmptiedNodeCountsItself() {
+        assertThat(forks(without(Rule.A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS), 1, 1))
+                .isTrue();
+    }
+
+    /** The bug known-2, which is open. */
+    @Test
+    void orIfAMachineIsRolledBackUndeclared() {
+        assertThat(forks(without(Rule.OLD_DISKS_ARE_KNOWN), 0, 1)).isTrue();
+    }
+
+    private static Set<Rule> without(Rule first, Rule... more) {
+        return EnumSet.complementOf(EnumSet.of(first, more));
+    }
+
+    private static boolean forks(Set<Rule> rules, int liars, int faults) {
+        return IntStream.of(0, 1, LAST_ROUND).anyMatch(end -> new Search(rules, liars, end).forks(faults));
+    }
+
+    private static final class Search {
+        private record Question(Node node, int round, long ledgerRound) {}
+
+        private final Set<Rule> rules;
+        private final int liars;
+        /** The round whose block ends the first epoch. The last round is never decided. */
+        private final int end;
+
+        private final Map<Question, Boolean> verdicts = new HashMap<>();
+        private boolean hasForked;
+
+        Search(Set<Rule> rules, int liars, int end) {
+            this.rules = rules;
+            this.liars = liars;
+            this.end = end;
+        }
+
+        boolean forks(int faults) {
+            var running = new Node(Chain.EMPTY, Chain.EMPTY, false, true, 0, 0, NONE);
+            var seen = new HashSet<>(Set.of(new State(Collections.nCopies(NODES - liars, running), faults)));
+            for (var open = new ArrayDeque<>(seen); !open.isEmpty() && !hasForked; ) {
+                State state = open.pop();
+                Consumer<State> next = reached -> {
+                    if (seen.add(reached)) {
+                        open.push(reached);
+                    }
+                };
+                for (int index = 0; index < state.honest.size(); index++) {
+                    sign(state, index, next);
+                    hearAnswers(state, index, next);
+                    enterTheNextEpoch(state, index, next);
+                    fail(state, index, next);
+                }
+            }
+            return hasForked;
+        }
+
+        /** The highest round that a supermajority has signed. */
+        private int reached(State state, boolean ofNext) {
+            int round = NONE;
+            while (true) {
+                int signers = liars;
+                for (Node node : state.honest) {
+                    signers += node.chain(ofNext).signed > round ? 1 : 0;
+                }
+                if (signers < SUPERMAJORITY) {
+                    return round;
+                }
+                round++;
+            }
+        }
+
+        private void sign(State state, int index, Consumer<State> next) {
+            Node node = state.honest.get(index);
+            Chain chain = node.chain(node.isInNext);
+            int reached = reached(state, node.isInNext);
+            // A round is decided no sooner than in the next, and a ledger that holds the end has left the epoch.
+            long ledgerRound = node.isInNext ? reached - 1 : Math.min(reached, end) - 1;
+            int last = Math.min(reached + 1, node.isInNext ? LAST_ROUND_OF_THE_NEXT_EPOCH : LAST_ROUND);
+            for (int round = chain.logged + 1; round <= last; round++) {
+                if (node.openSince != NONE
+                        || verdicts.computeIfAbsent(
+                                new Question(node, round, Math.max(NONE, ledgerRound)), this::ask)) {
+                    // An event endorses in its own round and the one before.
+                    hasForked |= chain.logged < chain.signed && round < chain.signed + 2;
+                    var longer = new Chain(round, round);
+                    int openSince = node.openSince == NONE ? round : node.openSince;
+                    next.accept(state.with(
+                            index,
+                            new Node(
+                                    node.isInNext ? node.first : longer,
+                                    node.isInNext ? longer : node.next,
+                                    node.isInNext,
+                                    true,
+                                    node.isInNext || openSince <= end ? 0 : LAST_ROUND,
+                                    0,
+                                    NONE),
+                            0));
+                }
+            }
+        }
+
+        private boolean ask(Question question) {
+            Node node = question.node;
+            int logged = node.chain(node.isInNext).logged;
+            var guard = new DoubleSignGuard(
+                    SUPERMAJORITY,
+                    node.isOriginal,
+                    logged == NONE ? null : new EventRef(new Slot(0, logged, 0), Hash.ZERO));
+            for (int peer = 1; peer <= node.answers; peer++) {
+                guard.answered(peer, node.highestAnswer, 0);
+            }
+            if (!node.isOriginal && !rules.contains(Rule.A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS)) {
+                guard.answered(0, NONE, 0);
+            }
+            long ledgerRound = rules.contains(Rule.THE_EPOCH_IS_SEEN_TO_GO_ON) ? question.ledgerRound : Long.MAX_VALUE;
+            return guard.maySign(question.round, true, new Situation(0, question.round, ledgerRound, true))
+                    || guard.maySign(
+                            question.round, true, new Situation(LONG_AFTER_MILLIS, question.round, ledgerRound, true));
+        }
+
+        /** The lowest answers do the most harm, so the liar's comes first, and each honest peer tells only what it has signed. */
+        private void hearAnswers(State state, int index, Consumer<State> next) {
+            Node node = state.honest.get(index);
+            if (node.openSince != NONE || node.answers > 0) {
+                return;
+            }
+            var answers = new ArrayList<>(Collections.nCopies(liars, NONE));
+            for (int other = 0; other < state.honest.size(); other++) {
+                Node peer = state.honest.get(other);
+                if (other != index
+                        && peer.isInNext == node.isInNext
+                        && (peer.isOriginal || !rules.contains(Rule.ONLY_WITNESSES_ANSWER))) {
+                    answers.add(peer.chain(peer.isInNext).logged);
+                }
+            }
+            answers.sort(null);
+            for (int count = SUPERMAJORITY - 1; count <= answers.size(); count++) {
+                next.accept(state.with(
+                        index,
+                        new Node(
+                                node.first,
+                                node.next,
+                                node.isInNext,
+                                node.isOriginal,
+                                NONE,
+                                count,
+                                answers.get(count - 1)),
+                        0));
+            }
+        }
+
+        private void enterTheNextEpoch(State state, int index, Consumer<State> next) {
+            Node node = state.honest.get(index);
+            if (!node.isInNext && reached(state, false) > end) {
+                boolean sawItBegin = node.openSince == 0 && node.next.logged == NONE;
+                next.accept(state.with(
+                        index,
+                        new Node(node.first, node.next, true, node.isOriginal, sawItBegin ? 0 : NONE, 0, NONE),
+                        0));
+            }
+        }
+
+        private void fail(State state, int index, Consumer<State> next) {
+            if (state.faultsLeft == 0) {
+                return;
+            }
+            Node node = state.honest.get(index);
+            next.accept(state.with(index, Node.started(node.first, node.next, node.isInNext, node.isOriginal), 1));
+            // The oldest copy that there can be is an empty disk.
+            boolean looksOriginal = node.isOriginal && !rules.contains(Rule.OLD_DISKS_ARE_KNOWN);
+            var forgotten = new Chain(node.next.signed, NONE);
+            for (int logged = NONE; logged <= node.first.logged; logged++) {
+                next.accept(state.with(
+                        index, Node.started(new Chain(node.first.signed, logged), forgotten, false, looksOriginal), 1));
+            }
+            for (int logged = NONE; node.isInNext && logged <= node.next.logged; logged++) {
+                next.accept(state.with(
+                        index, Node.started(node.first, new Chain(node.next.signed, logged), true, looksOriginal), 1));
+            }
+        }
+    }
+}
