@@ -24,6 +24,6 @@ nobody signs a block before all have. An offer that is left out is read all the 
 **The cost.** A command more for each operator, `--plan` in the place of `--restart`, and new formats in the shared folder. Every node that takes part must endorse, so one that will not costs a new plan without it. Only the planner reads every offer now.
 
 **What rests on the operators.** They alone know whether a node that they go without is really gone, and which seats the network had: if a supermajority of an earlier roster have all lost their disks, and the later seats' offers are hidden
-from them, only the list that `endorse` prints shows it. The argument has not been checked by a model.
+from them, only the list that `endorse` prints shows it. `RescueModelTest` checks the argument.
 
 Two holes that were found by reading are closed too, and have no test of their own: shares of an ordinary block passing as signatures on a restart, and a node signing, after one restart, a plan whose blocks end that epoch otherwise.
