@@ -44,6 +44,7 @@ final class DoctorCommand implements Task {
         check("config", () -> Finding.ok("node " + config.id() + " of network " + genesis.hash()));
         check("libraries", machine::libraries);
         check("data", () -> machine.data(genesis.hash()));
+        check("founding", machine::founding);
         check("disk", machine::disk);
         check("ports", machine::ports);
         check("certificate", machine::certificate);
@@ -75,8 +76,6 @@ final class DoctorCommand implements Task {
     private List<String> addressesToAsk(NodeConfig config) {
         var addresses = new ArrayList<>(nodes);
         addresses.addAll(config.otherNodes());
-        addresses.add((config.tls().isPresent() ? "https://" : "")
-                + config.api().toString().replace("0.0.0.0", "127.0.0.1"));
         return addresses;
     }
 }

@@ -135,7 +135,9 @@ class DeploymentTest {
         assertThat(network.succeeds("statement bob")).contains(",received,0-98,,5,");
         assertThat(network.fails("status --node https://127.0.0.1:" + port)).contains("alternative names");
         network.fails("status --node 127.0.0.1:" + port);
-        assertThat(network.succeeds("doctor " + network.files.configFile())).contains("it expires soon");
+        assertThat(network.succeeds("doctor " + network.files.configFile()))
+                .contains("it expires soon")
+                .doesNotContain("it does not answer", "start the node to have them checked");
 
         certify(Duration.ofDays(90));
         network.fails("status");

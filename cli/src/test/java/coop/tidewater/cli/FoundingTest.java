@@ -9,6 +9,7 @@ import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.Tap;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.action.NewKey;
@@ -120,6 +121,22 @@ class FoundingTest {
 
         assertThat(terminal.fails("coop0", "doctor " + node(0).configFile()))
                 .contains("linked to 3", "too few to order anything");
+    }
+
+    @Test
+    void theDoctorFailsANodeThatRunsAndIsSilentOrLacksItsFoundingState() throws Exception {
+        terminal.succeeds("coop0", found(0));
+        NodeConfig config = NodeConfig.read(node(0).configFile());
+        String doctor = "doctor " + node(0).configFile();
+        try (DataFolder _ =
+                DataFolder.open(config.dataFolder(), config.readGenesis().hash(), 0)) {
+            assertThat(terminal.fails("coop0", doctor))
+                    .containsPattern("FAIL +node +it is running")
+                    .contains("give no other node a new disk");
+        }
+
+        Files.move(config.foundingState().orElseThrow(), folder.resolve("elsewhere"));
+        assertThat(terminal.fails("coop0", doctor)).containsPattern("FAIL +founding");
     }
 
     @Test

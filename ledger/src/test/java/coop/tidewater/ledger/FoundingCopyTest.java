@@ -150,6 +150,16 @@ class FoundingCopyTest {
         assertIsRefused();
     }
 
+    @Test
+    void soIsACopyThatWasCutShort() throws IOException {
+        try (var files = Files.newDirectoryStream(founded, "checkpoint*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        assertIsRefused();
+    }
+
     private void assertIsRefused() {
         assertThatThrownBy(() -> Ledger.open(town.genesis, founded, data).close())
                 .isInstanceOfSatisfying(

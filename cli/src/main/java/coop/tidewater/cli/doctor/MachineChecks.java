@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import org.rocksdb.RocksDB;
 
 /** What the doctor can tell without the network. None of it disturbs a node that is running. */
@@ -75,6 +76,20 @@ public record MachineChecks(NodeConfig config) {
         }
         DataFolder.open(folder, network, config.id()).close();
         return Finding.ok("it is this node's, and this release speaks its version");
+    }
+
+    /** A copy that is damaged is set aside at the start. One that is not there may be a mistake in its path, so a new ledger waits for it. */
+    public Finding founding() throws IOException {
+        Optional<Path> state = config.foundingState();
+        if (state.isEmpty() || Files.isDirectory(state.get())) {
+            return Finding.ok(
+                    state.isEmpty()
+                            ? "none: a new ledger is fetched from the peers"
+                            : "a new ledger begins from " + state.get());
+        }
+        String text = "there is no " + state.get()
+                + ", so the node cannot start on an empty disk. Put it back, or take out the setting 'founding-state'";
+        return DataFolder.hasLedger(config.dataFolder()) ? Finding.warn(text) : Finding.fail(text);
     }
 
     public Finding disk() throws IOException {

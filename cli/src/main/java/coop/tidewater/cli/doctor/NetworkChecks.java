@@ -16,6 +16,7 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.net.Socket;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * What the doctor learns from other machines.
@@ -40,7 +42,10 @@ public record NetworkChecks(
     private static final Duration MAX_BEHIND = Duration.ofSeconds(2);
     private static final int MAX_NAMED_PEERS = 10;
 
-    public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> nodes) {
+    /** Asks those nodes, and the configured one. */
+    public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> others) {
+        List<Endpoint> nodes =
+                Stream.concat(others.stream(), Stream.of(ownEndpoint(config))).toList();
         try (var client = LedgerClient.of(genesis.hash(), nodes, new Patience(TIMEOUT.dividedBy(5), TIMEOUT))) {
             Optional<Reading<Governance>> newest = client.readNewest(new Query.OfGovernance())
                     .thenApply(Optional::of)
@@ -56,6 +61,21 @@ public record NetworkChecks(
                     .flatMap(asked -> asked.join().stream())
                     .toList();
             return new NetworkChecks(config, genesis, newest, statuses);
+        }
+    }
+
+    private static Endpoint ownEndpoint(NodeConfig config) {
+        Endpoint plain = Endpoint.parse(config.api().toString().replace("0.0.0.0", "127.0.0.1"));
+        try {
+            return config.tls().isEmpty()
+                    ? plain
+                    : new Endpoint(
+                            plain.host(),
+                            plain.port(),
+                            Optional.of(
+                                    OwnCertificate.trusting(config.tls().get().certificate())));
+        } catch (IOException | GeneralSecurityException reportedByItsOwnCheck) {
+            return plain;
         }
     }
 
@@ -85,13 +105,15 @@ public record NetworkChecks(
                 : Finding.ok(text);
     }
 
-    public Finding node() {
+    public Finding node() throws IOException {
         NodeStatus own = statuses.stream()
                 .filter(node -> node.id() == config.id())
                 .findFirst()
                 .orElse(null);
         if (own == null) {
-            return Finding.warn("it does not answer");
+            return DataFolder.isInUse(config.dataFolder())
+                    ? Finding.fail("it is running, and does not answer. Unless it has only just started, see its log")
+                    : Finding.warn("it does not answer, since it is not running");
         }
         if (own.phase() == NodeStatus.Phase.HALTED) {
             return Finding.fail("it has HALTED: " + own.reason());
@@ -133,7 +155,7 @@ public record NetworkChecks(
                                 + " does not answer, so this node can only dial out. Open that port, or use 'commons roster move'");
     }
 
-    public Finding copies() {
+    public Finding copies() throws IOException {
         return statuses.stream()
                 .filter(node -> node.id() == config.id())
                 .findFirst()
@@ -144,7 +166,10 @@ public record NetworkChecks(
                                         : "it is not back yet")
                                 + ", so give no other node a new disk"
                                 + (node.reason().isEmpty() ? "" : "; " + node.reason())))
-                .orElse(Finding.ok("start the node to have them checked"));
+                .orElse(
+                        DataFolder.isInUse(config.dataFolder())
+                                ? Finding.warn("it does not say what it has, so give no other node a new disk")
+                                : Finding.ok("start the node to have them checked"));
     }
 
     /** An open port proves nothing: a peer may be unable to sign, and one that only dials out takes no call. So a node is asked. */

@@ -29,6 +29,7 @@ public final class DataFolder implements Closeable {
     private static final String LOCK = "lock";
     private static final String OWNER = "owner";
     private static final String EVENTS = "events";
+    private static final String LEDGER = "ledger";
     private static final String VERSION = "version";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
@@ -65,6 +66,15 @@ public final class DataFolder implements Closeable {
     /** Whether it is some node's already. Opening any other makes it so. */
     public static boolean isClaimed(Path folder) {
         return Files.exists(folder.resolve(OWNER)) || Files.exists(folder.resolve(EVENTS));
+    }
+
+    /** A start that failed may have left a ledger without any table. */
+    public static boolean hasLedger(Path folder) throws IOException {
+        return filesIn(folder.resolve(LEDGER)).stream().anyMatch(DataFolder::isTable);
+    }
+
+    private static boolean isTable(Path file) {
+        return file.toString().endsWith(".sst");
     }
 
     /** Whether a node is running on it. */
@@ -128,7 +138,7 @@ public final class DataFolder implements Closeable {
     }
 
     public Path ledger() {
-        return folder.resolve("ledger");
+        return folder.resolve(LEDGER);
     }
 
     /** Whether nothing speaks against taking it that the log holds the last thing that the node signed. */
@@ -215,7 +225,7 @@ public final class DataFolder implements Closeable {
         Path scratch = Files.createDirectories(clearScratch());
         for (Path file : filesIn(ledger())) {
             Path twin = scratch.resolve(file.getFileName());
-            if (!file.toString().endsWith(".sst") || !link(twin, file)) {
+            if (!isTable(file) || !link(twin, file)) {
                 Files.copy(file, twin);
             }
         }
