@@ -8,7 +8,22 @@ newer events are silent. It signs a slot again, and can be convicted. No client 
 **Why nothing on the node can mend it.** Take two worlds. In one the node's disk is current, and the silent peers are dead: it must sign, or a network with fewer than a third down stops for good.
 In the other it has been rolled back, and the silent peers hold what it signed. Its disk and every message that it hears are the same in both, so it does the same in both.
 
-**What could.** A supermajority could store each event before it is signed, so that any later supermajority returns it. That adds a round trip and a sync to every event. Or a counter could be kept
-outside the machine. Neither has been tried.
+**What could.** Something outside the machine must learn of a slot after the node has logged it, and before anybody sees it signed. If peers are that something, it is a round trip to a supermajority:
+the node announces the slot, and waits for their answers. To announce slots ahead does not help, since an honest crash then looks like a rollback, and the node must sit out the stall that needs it.
+Later events of a round could skip slots instead, but a witness cannot, so every round would wait at least once.
 
-**Test.** `ComingBackTest.aRolledBackMachineSignsNoSlotTwice`, expected to fail.
+**The attempt.** Only that wait was built, as the median round trip, with none of the messages or the peers' syncs. So these are lower bounds. `commons sim --check --scenario peak`, at 31 nodes:
+
+| Waits | p50 | p99 | Rounds a second |
+|---|---|---|---|
+| The scenario's limits | 610 ms | 830 ms | 5.0 |
+| None, as now | 465 | 606 | 6.7 |
+| Before each witness | 885 | 1,860 | 3.8 |
+| Before each event | 1,114 | 1,360 | 2.4 |
+
+It was not kept. It would double every member's wait, where the target is already missed at 300 nodes, to spare a conviction that `--restored` avoids and a vote undoes. A counter in hardware that a rollback
+does not reach would cost no round trip, but few machines have one that can be written for every event; that was not tried.
+
+[rescue-7](rescue-7-an-emptied-node-as-its-own-witness.md) and [rescue-8](rescue-8-told-and-forgotten.md) narrow it: once any peer has shown the node a newer event, it counts as forgetful until it signs or is started again.
+
+**Test.** `ComingBackTest.aRolledBackMachineSignsNoSlotTwice`, expected to fail. `DoubleSignModelTest` finds it too.

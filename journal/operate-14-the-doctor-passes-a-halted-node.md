@@ -8,7 +8,7 @@ Found by a tester.
 
 **The fix.** A line `node` fails with the reason for the halt, and warns if the node does not serve. A halted node reports no peers and no signers.
 
-**The test.** `FoundingTest.theDoctorFailsANodeThatHasHalted`. It was not run without the fix.
+**The test.** `FoundingTest.theDoctorFailsANodeThatHasHalted`. It fails with the fix undone.
 
 **The first case again.** Not run again with a full disk; the test halts a node in one process.
 

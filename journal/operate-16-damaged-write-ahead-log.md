@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** After each sync the store notes how far that reached (`SyncMark`). A node that opens below the mark warns, and fetches the rest from its peers. The audit first opens the store to read only, fails if it ends below the mark, and verifies every checksum.
 
-**Test.** `DamagedLogTest`.
+**Test.** `DamagedLogTest`, whose first case fails with the fix undone.
 
 **Cost.** One more file, and an unsynced write of 16 bytes with each sync. A copy of a running node's folder may draw the warning.

@@ -8,6 +8,6 @@ Found by a tester. The review saw the same in door-3, where no round ended.
 
 **Fix.** A node that has had no new block for 30 s says `stalled`, and `/ready` gives 503. It still answers, each read with its position. It cannot know why it hears nothing, so this covers a split and a network that stands still too.
 
-**Test.** `RecoveryTest.aNodeThatGetsNoNewBlockSaysSoAndStillAnswersReads`.
+**Test.** `RecoveryTest.aNodeThatGetsNoNewBlockSaysSoAndStillAnswersReads`, which fails with the fix undone.
 
 **Cost.** One more phase in the status. While the whole network stands still, a load balancer finds no node ready.

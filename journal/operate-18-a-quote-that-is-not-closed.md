@@ -8,7 +8,7 @@ Found by a tester. It is a twin of [operate-8](operate-8-garbled-imports.md).
 
 **The fix.** A file that ends inside a quote is refused, and so is one of texts in which anything follows a closing quote. Two stray quotes that begin one row's text and end another's are good CSV, and cannot be told from a long post.
 
-**The test.** `FoundingTest.aQuoteThatIsNotClosedIsRefused`. It was not run without the fix.
+**The test.** `FoundingTest.aQuoteThatIsNotClosedIsRefused`. It fails with the fix undone.
 
 A tester then found that a last cell `""` passed for the closing quote. Now the quotes at the end must be odd in number: `FoundingTest.anEmptyLastCellClosesNoQuote`, which fails without that.
 

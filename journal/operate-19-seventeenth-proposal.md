@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** The ledger refuses a 17th, unless its proposer has withdrawn their approval of an open one, which it then displaces. A first form only had the command look beforehand, and the tester's script, whose commands run side by side, got past it.
 
-**Test.** `MembershipTest.oneProposalTooManyClosesNoneButOneThatItsProposerHasGivenUp` and `FoundingTest.aSeventeenthProposalDoesNotCloseTheFirstUnasked`.
+**Test.** `MembershipTest.oneProposalTooManyClosesNoneButOneThatItsProposerHasGivenUp` and `FoundingTest.aSeventeenthProposalDoesNotCloseTheFirstUnasked`. Both fail with the fix undone.
 
 **Cost.** A rule changed, and there is a new verdict, 60.

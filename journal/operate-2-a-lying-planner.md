@@ -26,4 +26,4 @@ nobody signs a block before all have. An offer that is left out is read all the 
 **What rests on the operators.** They alone know whether a node that they go without is really gone, and which seats the network had: if a supermajority of an earlier roster have all lost their disks, and the later seats' offers are hidden
 from them, only the list that `endorse` prints shows it. `RescueModelTest` checks the argument.
 
-Two holes that were found by reading are closed too, and have no test of their own: shares of an ordinary block passing as signatures on a restart, and a node signing, after one restart, a plan whose blocks end that epoch otherwise.
+Two holes that were found by reading are closed too: shares of an ordinary block passing as signatures on a restart (`aPlanThatEndsInAnOrdinaryBlockIsNone`, which fails without the check), and a node signing, after one restart, a plan whose blocks end that epoch otherwise.

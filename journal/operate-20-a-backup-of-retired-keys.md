@@ -8,7 +8,7 @@ Found by a tester. It is mended with [operate-2](operate-2-a-lying-planner.md).
 
 **The fix.** `plan` and `endorse` refuse keys that the roster does not have, and a plan with too few nodes. The manual and `coop init` say to back new keys up. If a third of the seats' keys are truly lost, no rescue is possible.
 
-**The test.** `RescuePlansTest.keysThatDoNotHoldTheirSeatAreFoundOutBeforeAnybodySigns`.
+**The test.** `RescuePlansTest.keysThatDoNotHoldTheirSeatAreFoundOutBeforeAnybodySigns`, which fails if `plan` does not check the keys.
 
 **The first case again.** Not run again.
 

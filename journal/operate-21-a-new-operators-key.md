@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** If there is a descriptor, its operator's key stays, and a new node key needs the flag. The command says when it makes an operator's key.
 
-**Test.** `FoundingTest.newKeysForTheNodeLeaveTheVoteWithAKeyThatIsKeptElsewhere`.
+**Test.** `FoundingTest.newKeysForTheNodeLeaveTheVoteWithAKeyThatIsKeptElsewhere`, which fails with the fix undone.
 
 **Cost.** A new operator's key takes `commons key new operator` first.

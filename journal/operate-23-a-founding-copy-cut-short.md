@@ -6,8 +6,8 @@ Found by a tester. It is a twin of [storage-7](storage-7-a-flipped-bit-in-a-foun
 
 **The cause.** That one fault was not counted as damage.
 
-**The fix.** It is, if the folder is there. If it is not, the path may be mistyped, so the node still exits, and `doctor` now fails and says what to do.
+**The fix.** It is, if the folder is there: that half is history-7. If it is not, the path may be mistyped, so the node still exits, and `doctor` now fails and says what to do.
 
-**The tests.** `FoundingCopyTest.soIsACopyThatWasCutShort` and `FoundingTest.theDoctorFailsANodeThatRunsAndIsSilentOrLacksItsFoundingState`.
+**The tests.** `FoundingCopyTest.aCopyThatWasCutShortIsDamaged` and `FoundingTest.theDoctorFailsANodeThatRunsAndIsSilentOrLacksItsFoundingState`.
 
 **The cost.** None.

@@ -21,7 +21,10 @@ until more of those nodes than can be lying have endorsed another in a later pla
 
 `plan` and `endorse` now work on a copy of the ledger. Otherwise a plan that came to nothing could carry the one honest state past the restart that another node was locked on.
 
-**The tests.** `RescuePlansTest.honestNodesSignOneRestartEvenIfTheFirstSignerIsLeftOut`, whose form without `lock` was the expected failure, and the four after it.
+**The tests.** `RescuePlansTest.honestNodesSignOneRestartEvenIfTheFirstSignerIsLeftOut`, whose form without `lock` was the expected failure, and the four after it. `aPlanThatComesToNothingMovesNoLedger` fails without the copy.
+`RescueModelTest` finds this bug with the locks taken out, and a dead end for each of three simpler kinds of lock.
+
+**The first case again,** on four real processes. Nobody signed the second plan. With the liar silent, the three honest nodes gave up the late disk, signed the first restart, and went on.
 
 **The cost.** A command more for each operator, and new formats in the shared folder and in `*.signed`. The operators' clocks must agree to within the time between two steps. A late disk can be saved only until all but
 a third of the first plan's nodes have locked; before, it was until a third had signed, at the risk above. A node without a state keeps its copy of the plan.

@@ -107,6 +107,7 @@ final class AuditCommand implements Task {
 
     private void auditNode(NodeConfig config) throws IOException {
         Genesis genesis = config.readGenesis();
+        DataFolder.requireOwnedByThisUser(config.dataFolder());
         try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
             if (!Files.isDirectory(data.ledger())) {
                 throw new CommandException(config.dataFolder() + " holds no ledger yet");

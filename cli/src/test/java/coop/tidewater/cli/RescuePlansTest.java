@@ -1,7 +1,9 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.HexFile;
@@ -14,12 +16,17 @@ import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -401,6 +408,23 @@ class RescuePlansTest {
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
     }
 
+    /** The other two are no supermajority without it. */
+    @Test
+    void norFromComingBackWithoutAnyStepOfTheRescue() throws Exception {
+        lendLedger(node(STALE).data(), BEST);
+        endorseAPlanWithoutTheBest();
+        Stream.of("lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+
+        Files.createDirectories(node(BEST).path().resolve("tmp"));
+        Process away = node(BEST).start(256, 1);
+        try {
+            whileRunning(List.of(PAY), STALE, LIAR);
+        } finally {
+            away.destroyForcibly().waitFor();
+        }
+        assertThat(node(BEST).data().resolve("ledger-damaged")).doesNotExist();
+    }
+
     /** If the restart comes to nothing, the next epoch may turn out to have begun long ago, and the node to have signed in it. */
     @Test
     void anEmptiedNodeCountsAsNewOnlyOnceTheRestartIsCertified() throws IOException {
@@ -410,6 +434,47 @@ class RescuePlansTest {
 
         each("finish", EMPTIED);
         assertThat(takesItsDiskForOriginal(EMPTIED)).isTrue();
+    }
+
+    /** Nodes sign such a block without giving anything up, so their shares must not pass for signatures on a restart. */
+    @Test
+    void aPlanThatEndsInAnOrdinaryBlockIsNone() throws IOException {
+        leaveTheLastCertificatesToTheLiar();
+        each("offer", HONEST);
+        without = "3";
+        plan(STALE);
+        var in = new Decoder(Files.readAllBytes(shared("plan")));
+        var forged = new Encoder().bytes(in.bytes(Integer.MAX_VALUE));
+        List<BlockHeader> headers = in.list(Integer.MAX_VALUE, BlockHeader::decode);
+        propose(forged.list(headers.subList(0, headers.size() - 1), BlockHeader::encode)
+                .raw(in.raw(in.remaining()))
+                .toBytes());
+
+        Stream.of("endorse", "lock", "sign", "finish")
+                .forEach(step -> assertThat(fails(step, EMPTIED)).contains("does not end in a restart"));
+    }
+
+    @Test
+    void rootLeavesNoFilesOfItsOwnInAServicesFolder() throws IOException {
+        assumeTrue(Files.getAttribute(folder, "unix:uid").equals(0), "only root can give a folder away");
+        Files.setAttribute(node(BEST).data(), "unix:uid", 1234);
+
+        assertThat(fails("offer", BEST)).contains("belongs to the user");
+        assertThat(terminal.fails("net", "audit " + node(BEST).configFile())).contains("belongs to the user");
+    }
+
+    /** The ledger shares its first files with the founding state, so one flipped bit is in both. */
+    @Test
+    void theAuditOfAMendedLedgerDoesWithoutADamagedFoundingState() throws IOException {
+        try (var files = Files.newDirectoryStream(folder.resolve("net/founding-state"), "accounts*")) {
+            Path file = files.iterator().next();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[30] ^= 1;
+            Files.write(file, bytes);
+        }
+
+        assertThat(terminal.succeeds("net", "audit " + node(BEST).configFile()))
+                .contains("founding-state is damaged", "Nothing differs", "Only 0 of them");
     }
 
     private boolean takesItsDiskForOriginal(int id) throws IOException {
@@ -511,6 +576,42 @@ class RescuePlansTest {
         each("finish", HONEST);
 
         assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+    }
+
+    /** The liar's plan has the post's block, and not its event. */
+    @Test
+    void alsoIfTheLiarPlans() throws IOException {
+        leaveTheLastCertificatesToTheLiar();
+        each("offer", ALL);
+        plan(LIAR);
+        var in = new Decoder(Files.readAllBytes(shared("plan")));
+        byte[] remains = in.bytes(Integer.MAX_VALUE);
+        var parts = new Decoder(remains);
+        parts.list(Integer.MAX_VALUE, EpochChange::decode);
+        Anchor.decode(parts);
+        parts.list(Integer.MAX_VALUE, Block::decode);
+        int startOfEvents = parts.position();
+        Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
+        List<CompactEvent> others =
+                parts.list(Integer.MAX_VALUE, from -> (CompactEvent) Message.decode(from, network)).stream()
+                        .filter(event -> !holdsThePost(event))
+                        .toList();
+        propose(new Encoder()
+                .bytes(new Encoder()
+                        .raw(remains, 0, startOfEvents)
+                        .list(others, CompactEvent::encode)
+                        .toBytes())
+                .raw(in.raw(in.remaining()))
+                .toBytes());
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
+
+        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+    }
+
+    private static boolean holdsThePost(CompactEvent event) {
+        var out = new Encoder();
+        event.encode(out);
+        return new String(out.toBytes(), ISO_8859_1).contains(POST);
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {

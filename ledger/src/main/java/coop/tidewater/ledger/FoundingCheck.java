@@ -40,6 +40,20 @@ final class FoundingCheck {
         Checkpoint checkpoint = Checkpoint.read(store, genesis);
         MalformedException.require(
                 checkpoint.equals(Checkpoint.founding(genesis, checkpoint.postCount())), "it is of another block");
+        try (Store.View held = store.view()) {
+            long pages = Math.ceilDiv(checkpoint.postCount(), Post.PER_PAGE);
+            MalformedException.require(
+                    held.range(Table.POST_BODIES, checkpoint.postCount(), Long.MAX_VALUE, 1)
+                                            .size()
+                                    == 0
+                            && held.range(Table.POST_PAGES, pages, Long.MAX_VALUE, 1)
+                                            .size()
+                                    == 0
+                            && held.range(Table.POST_PAGE_ROOTS, pages, Long.MAX_VALUE, 1)
+                                            .size()
+                                    == 0,
+                    "it holds posts that are still to come");
+        }
         Ledger founded = Ledger.openAtCheckpoint(genesis, store);
         try (SnapshotStore _ = founded.vault().shelf()) {
             MalformedException.require(founded.hasState(), "it has another root");

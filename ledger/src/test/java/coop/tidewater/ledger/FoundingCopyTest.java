@@ -150,13 +150,10 @@ class FoundingCopyTest {
         assertIsRefused();
     }
 
+    /** A node that follows blocks would take it for the text of that post, and give up its ledger at the first read. */
     @Test
-    void soIsACopyThatWasCutShort() throws IOException {
-        try (var files = Files.newDirectoryStream(founded, "checkpoint*")) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        }
+    void soIsATextForAPostThatIsStillToCome() {
+        new FoundingFiles(founded).write(Run.of(Table.POST_BODIES, OLD_POSTS, Town.oldBody(8)));
         assertIsRefused();
     }
 

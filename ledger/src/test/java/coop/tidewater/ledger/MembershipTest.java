@@ -182,6 +182,22 @@ class MembershipTest {
                 .contains(Account.steward(Town.key("steward").publicKey(), 7, 0));
     }
 
+    /** A command finds its operator's account by that key, and would vote for the wrong seat. */
+    @Test
+    void aCandidateCannotTakeAnotherSeatsOperatorKey() {
+        Candidate good = Town.candidate(0, "other");
+        var seat = new Seat(
+                0,
+                good.seat().nodeKey(),
+                good.seat().blockKey(),
+                Town.candidate(1, "node").seat().operatorKey(),
+                "x:1");
+
+        assertThat(verdict(
+                        operator(0), new Operation.Propose(new Change.Replace(new Candidate(seat, good.possession())))))
+                .isEqualTo(Verdict.KEY_IN_USE);
+    }
+
     @Test
     void aCandidateNeedsKeysOfItsOwnAndProofOfPossession() {
         Candidate good = Town.candidate(7, "node");

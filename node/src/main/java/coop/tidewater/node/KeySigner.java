@@ -18,16 +18,21 @@ public final class KeySigner implements Signer {
     private Hash lastSigned = Hash.ZERO;
 
     private final long firstEpoch;
+    private final long firstOpenEpoch;
     private long epoch;
 
     public KeySigner(NodeKeys keys) {
-        this(keys, 0);
+        this(keys, 0, 0);
     }
 
-    /** @param firstEpoch in any before it the node holds no seat, since it has signed a restart */
-    KeySigner(NodeKeys keys, long firstEpoch) {
+    /**
+     * @param firstEpoch in any before it the node holds no seat, since it has locked a restart
+     * @param firstOpenEpoch nor in any before this, whose end it has seen
+     */
+    KeySigner(NodeKeys keys, long firstEpoch, long firstOpenEpoch) {
         this.keys = keys;
-        this.firstEpoch = firstEpoch;
+        this.firstEpoch = Math.max(firstEpoch, firstOpenEpoch);
+        this.firstOpenEpoch = firstOpenEpoch;
     }
 
     void enter(Roster roster) {
@@ -42,6 +47,11 @@ public final class KeySigner implements Signer {
     @Override
     public boolean holds(Seat seat) {
         return epoch >= firstEpoch && keys.holds(seat);
+    }
+
+    @Override
+    public boolean hasGivenUp(long earlier) {
+        return earlier < firstOpenEpoch;
     }
 
     @Override

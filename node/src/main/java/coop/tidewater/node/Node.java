@@ -150,7 +150,7 @@ public final class Node implements AutoCloseable {
         var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
-        var notary = new KeySigner(keys, lastSigned.firstEpoch());
+        var notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
         var effects = new RealEffects(
                 mesh,

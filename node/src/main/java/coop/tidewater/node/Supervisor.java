@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -45,7 +46,10 @@ final class Supervisor implements AutoCloseable {
     private final Tap tap;
     private final LongSupplier freeBytes;
     private final RepairLimit repairs = new RepairLimit();
-    private volatile Node node;
+    /** Absent while it starts again, so that two states are never in the heap at once. */
+    private volatile @Nullable Node node;
+
+    private volatile @Nullable NodeStatus lastStatus;
     private boolean awaitsRoom;
     private String reported = "";
     private long reportedNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
@@ -58,7 +62,12 @@ final class Supervisor implements AutoCloseable {
     }
 
     NodeStatus status() {
-        return node.status();
+        Node running = node;
+        return running == null ? Objects.requireNonNull(lastStatus) : running.status();
+    }
+
+    private Node node() {
+        return Objects.requireNonNull(node);
     }
 
     /** To be called a few times a second. */
@@ -68,29 +77,31 @@ final class Supervisor implements AutoCloseable {
             report(status());
             if (free < RESERVE_BYTES) {
                 awaitsRoom = true;
-                node.halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
+                node().halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
                         .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
             }
         } else if (free < RESERVE_BYTES) {
-            awaitsRoom |= node.failure().isPresent(); // Something else filled the disk, and a write failed.
+            // Something else filled the disk, and a write failed.
+            awaitsRoom |= node().failure().filter(Supervisor::isOfTheDisk).isPresent();
         } else if (awaitsRoom) {
             if (free >= 2 * RESERVE_BYTES && canMakeFiles()) {
                 awaitsRoom = false;
                 restartAfter(_ -> "the disk has room again");
             }
-        } else if (node.failure().filter(this::isForLackOfRoom).isPresent()) {
+        } else if (node().failure().filter(this::isForLackOfRoom).isPresent()) {
             awaitsRoom = true;
         } else {
-            node.failure().ifPresent(this::repair);
+            node().failure().ifPresent(this::repair);
         }
     }
 
     /** The count of free bytes shows neither a lack of inodes nor a quota. The system's words may be in another language. */
     private boolean isForLackOfRoom(Throwable failure) {
-        return saysNoRoom(failure)
-                || (causesOf(failure).anyMatch(cause -> cause instanceof IOException || cause instanceof StoreException)
-                        && !isDamage(failure)
-                        && !canMakeFiles());
+        return saysNoRoom(failure) || (isOfTheDisk(failure) && !isDamage(failure) && !canMakeFiles());
+    }
+
+    private static boolean isOfTheDisk(Throwable failure) {
+        return causesOf(failure).anyMatch(cause -> cause instanceof IOException || cause instanceof StoreException);
     }
 
     private static boolean saysNoRoom(Throwable failure) {
@@ -130,12 +141,20 @@ final class Supervisor implements AutoCloseable {
         }
         // Only certified blocks reach the disk, so a first divergence is mended by forgetting what memory held.
         boolean distrustsDisk = isDamage || repairs.isRepeating();
-        restartAfter(data -> "the evidence is in " + data.keepEvidence(String.valueOf(failure.getMessage()))
-                + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : ""));
+        restartAfter(data -> {
+            // A rescue may have ended an epoch short of what this node's log decides, which it would only decide again.
+            if (failure instanceof DivergenceException divergence) {
+                data.raiseFirstOpenEpoch(divergence.firstOpenEpoch());
+            }
+            return "the evidence is in " + data.keepEvidence(String.valueOf(failure.getMessage()))
+                    + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : "");
+        });
     }
 
     private void restartAfter(Remedy remedy) {
-        node.close();
+        lastStatus = status();
+        node().close();
+        node = null;
         apply(remedy);
         node = start(false);
     }
@@ -202,6 +221,6 @@ final class Supervisor implements AutoCloseable {
 
     @Override
     public void close() {
-        node.close();
+        Optional.ofNullable(node).ifPresent(Node::close);
     }
 }

@@ -25,6 +25,7 @@ import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -33,11 +34,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -379,6 +383,57 @@ class RecoveryTest {
         network.start(3);
         awaitBack(3);
         assertHoldsEverything(3);
+    }
+
+    @Test
+    void aNodeThatHasBrokenAnInvariantStaysHaltedThoughItsDiskFillsAndEmpties() throws Exception {
+        var replica = new CompletableFuture<Tap.Parts>();
+        inProcess = new Supervisor(
+                NodeConfig.read(network.node(2).configFile()), false, keeping(replica::complete), freeBytes::get);
+        replica.join().post().accept(_ -> {
+            throw new IllegalStateException("an invariant is broken");
+        });
+        await(() -> inProcess.status().phase() == NodeStatus.Phase.HALTED);
+
+        freeBytes.set(0);
+        inProcess.tend();
+        freeBytes.set(PLENTY_BYTES);
+        inProcess.tend();
+
+        assertThat(inProcess.status().reason()).contains("an invariant is broken");
+    }
+
+    /** Or a large state would not fit in the heap. */
+    @Test
+    void aNodeThatStartsAgainHasLetGoOfItsFormerLedger() {
+        var former = new AtomicReference<WeakReference<Effects>>();
+        var isGone = new AtomicBoolean();
+        Tap tap = keeping(parts -> {
+            WeakReference<Effects> before = former.getAndSet(new WeakReference<>(parts.effects()));
+            for (int tries = 0; before != null && !isGone.get() && tries < 300; tries++) {
+                System.gc();
+                isGone.set(before.refersTo(null));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            }
+        });
+        inProcess = new Supervisor(NodeConfig.read(network.node(2).configFile()), false, tap, freeBytes::get);
+
+        freeBytes.set(0);
+        inProcess.tend();
+        freeBytes.set(PLENTY_BYTES);
+        inProcess.tend();
+
+        assertThat(isGone).isTrue();
+    }
+
+    private static Tap keeping(Consumer<Tap.Parts> keeper) {
+        return new Tap() {
+            @Override
+            public Effects effects(Parts real) {
+                keeper.accept(real);
+                return real.effects();
+            }
+        };
     }
 
     private void startInProcess(int id, Tap tap) {

@@ -170,7 +170,8 @@ final class Council {
         }
         boolean inUse = seatsOtherThan(seat.id())
                 .anyMatch(other -> other.nodeKey().equals(seat.nodeKey())
-                        || other.blockKey().equals(seat.blockKey()));
+                        || other.blockKey().equals(seat.blockKey())
+                        || other.operatorKey().equals(seat.operatorKey()));
         return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
     }
 

@@ -31,6 +31,7 @@ public final class DataFolder implements Closeable {
     private static final String EVENTS = "events";
     private static final String LEDGER = "ledger";
     private static final String VERSION = "version";
+    private static final String FIRST_OPEN_EPOCH = "first-open-epoch";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
@@ -60,6 +61,17 @@ public final class DataFolder implements Closeable {
             return data;
         } catch (IOException e) {
             throw SetupException.cannot("use the data folder " + folder, e);
+        }
+    }
+
+    /** For a command that writes in a node's folder. Root could, but the node's own user could not change what it leaves. */
+    public static void requireOwnedByThisUser(Path folder) throws IOException {
+        if (Files.exists(folder)
+                && "root".equals(System.getProperty("user.name"))
+                && !Files.getAttribute(folder, "unix:uid").equals(0)) {
+            String owner = Files.getOwner(folder).getName();
+            throw new SetupException("the data folder " + folder + " belongs to the user " + owner
+                    + ". Run this as that user: sudo -u " + owner + " ...");
         }
     }
 
@@ -130,6 +142,19 @@ public final class DataFolder implements Closeable {
     public void raiseVersion(int version) throws IOException {
         if (version > version()) {
             write(VERSION, version + "\n");
+        }
+    }
+
+    /** Those before it are known to have ended, though the ledger may not have come so far. */
+    public long firstOpenEpoch() throws IOException {
+        return has(FIRST_OPEN_EPOCH)
+                ? Settings.wholeNumber(0, Integer.MAX_VALUE).apply(read(FIRST_OPEN_EPOCH))
+                : 0;
+    }
+
+    public void raiseFirstOpenEpoch(long epoch) throws IOException {
+        if (epoch > firstOpenEpoch()) {
+            write(FIRST_OPEN_EPOCH, epoch + "\n");
         }
     }
 

@@ -12,6 +12,11 @@ public interface Signer {
     /** Whether this node's keys are the seat's. */
     boolean holds(Seat seat);
 
+    /** Whether a restart may have ended that epoch short of what its events decide. The node then only follows its blocks. */
+    default boolean hasGivenUp(long epoch) {
+        return false;
+    }
+
     Signature signEvent(Hash event);
 
     boolean isEventSignedBy(Seat creator, Hash event, Signature signature);
