@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -25,8 +24,6 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.replica.wire.CompactEvent;
-import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -578,40 +575,37 @@ class RescuePlansTest {
         assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
     }
 
-    /** The liar's plan has the post's block, and not its event. */
+    /** The liar has the certificates of all that is decided, here from a rehearsal. Its plan has those blocks, and no event. */
     @Test
     void alsoIfTheLiarPlans() throws IOException {
         leaveTheLastCertificatesToTheLiar();
+        copy(folder.resolve("net"), folder.resolve("before"));
+        rescueBy(ALL);
+        each("offer", LIAR);
+        var offered = new Decoder(new Decoder(Files.readAllBytes(shared("3.offer"))).bytes(Integer.MAX_VALUE));
+        offered.list(Integer.MAX_VALUE, EpochChange::decode);
+        BlockHeader restart = Anchor.decode(offered).header();
+        List<Block> blocks = offered.list(Integer.MAX_VALUE, Block::decode).stream()
+                .filter(block -> block.header().height() < restart.height())
+                .toList();
+        var remains = new Encoder().varint(0);
+        Anchor.of(blocks.getLast().certified()).encode(remains);
+        remains.list(blocks, Block::encode).varint(0);
+
+        Folders.delete(folder.resolve("rescue"));
+        Folders.delete(folder.resolve("net"));
+        Files.move(folder.resolve("before"), folder.resolve("net"));
         each("offer", ALL);
         plan(LIAR);
-        var in = new Decoder(Files.readAllBytes(shared("plan")));
-        byte[] remains = in.bytes(Integer.MAX_VALUE);
-        var parts = new Decoder(remains);
-        parts.list(Integer.MAX_VALUE, EpochChange::decode);
-        Anchor.decode(parts);
-        parts.list(Integer.MAX_VALUE, Block::decode);
-        int startOfEvents = parts.position();
-        Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
-        List<CompactEvent> others =
-                parts.list(Integer.MAX_VALUE, from -> (CompactEvent) Message.decode(from, network)).stream()
-                        .filter(event -> !holdsThePost(event))
-                        .toList();
+        byte[] honest = Files.readAllBytes(shared("plan"));
         propose(new Encoder()
-                .bytes(new Encoder()
-                        .raw(remains, 0, startOfEvents)
-                        .list(others, CompactEvent::encode)
-                        .toBytes())
-                .raw(in.raw(in.remaining()))
+                .bytes(remains.toBytes())
+                .list(List.of(restart), BlockHeader::encode)
+                .raw(Arrays.copyOfRange(honest, startOfOffers(honest), honest.length))
                 .toBytes());
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
 
         assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
-    }
-
-    private static boolean holdsThePost(CompactEvent event) {
-        var out = new Encoder();
-        event.encode(out);
-        return new String(out.toBytes(), ISO_8859_1).contains(POST);
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {
