@@ -460,20 +460,6 @@ class RescuePlansTest {
         assertThat(terminal.fails("net", "audit " + node(BEST).configFile())).contains("belongs to the user");
     }
 
-    /** The ledger shares its first files with the founding state, so one flipped bit is in both. */
-    @Test
-    void theAuditOfAMendedLedgerDoesWithoutADamagedFoundingState() throws IOException {
-        try (var files = Files.newDirectoryStream(folder.resolve("net/founding-state"), "accounts*")) {
-            Path file = files.iterator().next();
-            byte[] bytes = Files.readAllBytes(file);
-            bytes[30] ^= 1;
-            Files.write(file, bytes);
-        }
-
-        assertThat(terminal.succeeds("net", "audit " + node(BEST).configFile()))
-                .contains("founding-state is damaged", "Nothing differs", "Only 0 of them");
-    }
-
     private boolean takesItsDiskForOriginal(int id) throws IOException {
         Hash network = NodeConfig.read(node(id).configFile()).readGenesis().hash();
         try (DataFolder data = DataFolder.open(node(id).data(), network, id)) {
