@@ -2,6 +2,7 @@
 import WebSocket from 'ws';
 import { Reader, demand, join, varint } from '../protocol/encoding.js';
 import * as shapes from '../protocol/shapes.js';
+import { now } from './log.js';
 
 const MESSAGE_BYTES = 200_000;
 const LINGER_MILLIS = 2;
@@ -12,6 +13,8 @@ const LOST = { reply: { kind: 'problem', code: 'connection-lost' } };
 
 export class Connection {
   isClosed = false;
+  /** When a part of a long reply last came. */
+  partAt = 0;
   #socket;
   #trust;
   #observer;
@@ -87,6 +90,7 @@ export class Connection {
 
   #join({ tag, isLast, bytes }) {
     demand(this.#parts.every((part) => part.tag === tag), 'the parts of two replies are mixed');
+    this.partAt = now();
     this.#parts.push({ tag, bytes });
     if (!isLast) return;
     const reader = new Reader(Buffer.concat(this.#parts.splice(0).map((part) => part.bytes)));

@@ -1,12 +1,15 @@
 // At the end, asks for all of the past again: every block and post, and some whole statements and receipts. Each action of those is sent again too.
 // The bookkeeper asks only for a sample, and the recorder passes over a block that no node gives.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { within } from '../record/courier.js';
 import { now } from '../record/log.js';
 import { comesTrue, forEach, insist } from '../trials.js';
 
 const ARCHIVE_MILLIS = 90_000;
 const RECALL_MILLIS = 45_000;
 const POLL_MILLIS = 100;
+const TRY_MILLIS = 5_000;
+const PROBE_MILLIS = 1_000;
 const [RECEIPTS, STATEMENTS] = [150, 30];
 const POSTS_PER_PAGE = 256;
 const LINES_PER_PAGE = 3_000;
@@ -43,14 +46,24 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     else if (isArchived && !own.answer) log.add('withheld', { what, ...about, said: own.said });
     return answer;
   };
-  /** Two answers of megabytes do not both cross a thin link within one try. So a node is not asked again while its answer is on its way. */
+  /** Two answers of megabytes do not both cross a thin link within one try. So a node is not asked again while parts are coming from it. */
   const demandLong = (what, about, ask, isGood) => {
     const asked = new Map();
     const askOnce = (node) => {
-      if (!asked.has(node)) asked.set(node, ask(node).then((answer) => (isGood(answer) || asked.delete(node), answer)));
+      if (!asked.has(node) || now() - client.partAt(node) > TRY_MILLIS) asked.set(node, ask(node).then((answer) => (isGood(answer) || asked.delete(node), answer)));
       return asked.get(node);
     };
     return demand(what, about, askOnce, isGood);
+  };
+  /** While a page is on its way, a short question on that connection is answered at the first try. */
+  const pageWithProbes = (node, page) => {
+    const answer = client.page(node, page);
+    (async () => {
+      while (!(await within(PROBE_MILLIS, answer))) {
+        if (!(await within(TRY_MILLIS, client.read(node, 'accounts', 0)))) log.add('withheld', { what: 'an account, behind a page', page, said: [`${node}: silence`] });
+      }
+    })();
+    return answer;
   };
   const is = (...kinds) => ({ kind }) => kinds.includes(kind);
   const { givenUp } = courier;
@@ -83,7 +96,7 @@ export async function recall({ recorder, random }, isArchived, height = recorder
     const fullPages = Math.floor(count / POSTS_PER_PAGE);
     const toRead = Array.from({ length: count % POSTS_PER_PAGE }, (_, place) => fullPages * POSTS_PER_PAGE + place);
     await forEach([...Array(fullPages).keys()].slice(givenUp.pages), AT_ONCE, async (page) => {
-      const isGiven = await demandLong('page', { page }, (node) => client.page(node, page), is('page'));
+      const isGiven = await demandLong('page', { page }, (node) => pageWithProbes(node, page), is('page'));
       toRead.push(...Array.from({ length: POSTS_PER_PAGE }, (_, place) => page * POSTS_PER_PAGE + place).filter(() => !isGiven || random.chance(0.02)));
     });
     await forEach(toRead, AT_ONCE, (post) => demand('post', { post }, (node) => client.read(node, 'posts', post), is('read')));

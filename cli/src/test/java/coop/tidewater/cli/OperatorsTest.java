@@ -160,7 +160,10 @@ class OperatorsTest {
         start(3);
         succeeds("coop3", "roster move " + moved + " --as operator --timeout 120");
         // The peers whose turn it is to call have only just learnt where.
-        while (running.get(3).status().peers() < 5) {
+        for (int polls = 0; running.get(3).status().peers() < 5; polls++) {
+            assertThat(polls)
+                    .as("tenths of a second until its peers have called")
+                    .isLessThan(600);
             Thread.sleep(100);
         }
         assertThat(succeeds("coop3", "doctor " + nodeOf(3).configFile())).contains(moved + " answers");
