@@ -13,6 +13,7 @@ liar's few bytes cannot cost many hashes. Evidence is now 18 KB at most, so the 
 
 **The founding state.** Every six hours, and at each start, a node writes those files of its `founded/` anew that hold an erased text, with an empty record in its place (`FoundingTexts`). Whoever starts from such a copy checks all the rest,
 and counts that page as missing until its peers or the blocks have settled it (`FoundingCheck`). So a lying copy can only make it fetch.
+A tester found that such a node then left the whole page to the archives once it was released, though it had the other 255 texts. It now gives what its disk has (`FoundingCopyTest.andGivesTheRest...`, seen to fail before).
 
 **What no node can mend.** Backups of `founded/`, the imported sheet, and a text that a liar copies into an item that is no post, as anybody may copy it into a new post.
 

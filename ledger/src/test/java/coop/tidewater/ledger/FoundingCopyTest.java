@@ -19,6 +19,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Erasures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +114,37 @@ class FoundingCopyTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> Ledger.open(town.genesis, founded.resolve("mistyped"), data))
                 .matches(failure -> !failure.isDamage());
+    }
+
+    /** Nobody fetches a page that is released, and no archive may have it. */
+    @Test
+    void andGivesTheRestOfThatPageOnceItIsReleased() throws IOException {
+        Ledger donor = town.open();
+        town.perform(
+                donor,
+                Town.read(donor, new Query.OfPost(7)).orElseThrow().post().author(),
+                Town.erasure(donor, 7));
+        town.vote(donor, new Change.ReleaseHistory());
+        FoundingTexts.erase(
+                new FoundingFiles(founded),
+                number -> Town.read(donor, new Query.OfErasures(number)).orElse(Erasures.NONE));
+
+        try (Ledger newcomers = Ledger.open(town.genesis, founded, data)) {
+            for (Block block : donor.blocks(1, Long.MAX_VALUE)) {
+                newcomers.replay(block);
+                newcomers.certify(block.certified());
+            }
+
+            assertThat(newcomers.governance().archives().released().pages()).isPositive();
+            assertThat(Town.read(newcomers, new Query.OfPost(8)).orElseThrow().text())
+                    .isEqualTo(Town.oldBody(8));
+            assertThat(Town.read(newcomers, new Query.OfPage(0))
+                            .orElseThrow()
+                            .posts()
+                            .get(7)
+                            .isErased())
+                    .isTrue();
+        }
     }
 
     private String allFiles() throws IOException {

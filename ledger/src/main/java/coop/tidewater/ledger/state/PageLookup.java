@@ -26,6 +26,8 @@ record PageLookup(
         RECORDS,
         /** It is on its way. */
         NOTHING,
+        /** What it lacks will not come, and is left to the archives. */
+        RELEASED,
         ARCHIVED
     }
 

@@ -249,8 +249,10 @@ public final class PostArray implements Records.Posts {
         DenseTree tree = certifiedTree();
         int level = page / Post.PAGES_PER_VOLUME < droppedVolumeRoots.size() ? VOLUME_LEVEL : 0;
         PageLookup.Holding holding;
-        if (page < firstKeptPage || (page < releasedPages && missing.contains(page))) {
+        if (page < firstKeptPage) {
             holding = PageLookup.Holding.ARCHIVED;
+        } else if (page < releasedPages && missing.contains(page)) {
+            holding = PageLookup.Holding.RELEASED;
         } else if (missing.contains(page)) {
             holding = missing.lacksRecords(page) ? PageLookup.Holding.NOTHING : PageLookup.Holding.RECORDS;
         } else {
