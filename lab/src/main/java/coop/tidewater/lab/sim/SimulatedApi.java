@@ -201,7 +201,7 @@ final class SimulatedApi {
                 coop,
                 population.sizeOf(coop),
                 isRepeat,
-                isRepeat && repeatLog.isOverdue(action.toItem(), machine.nowMillis(), admission),
+                isRepeat && repeatLog.isOverdue(action.toItem(), 0, machine.nowMillis(), admission),
                 0);
     }
 

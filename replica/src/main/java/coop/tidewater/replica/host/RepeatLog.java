@@ -32,13 +32,18 @@ public final class RepeatLog {
         this.salt = salt;
     }
 
-    /** Notes a repeat. Once it has been found overdue its wait begins anew, so the copies that follow it give way again. */
-    public boolean isOverdue(Item action, long nowMillis, AdmissionPolicy policy) {
+    /**
+     * Notes a repeat. Once it has been found overdue its wait begins anew, so the copies that follow it give way again.
+     *
+     * @param sender each has a wait of its own, or whoever has seen the action could use up its turn and hang up
+     */
+    public boolean isOverdue(Item action, long sender, long nowMillis, AdmissionPolicy policy) {
         if (entries.length == 0) {
             entries = new int[places];
         }
-        Hash hash = Hash.of(
-                new Encoder(action.bytes().length + Long.BYTES).fixed64(salt).raw(action.bytes()));
+        Hash hash = Hash.of(new Encoder(action.bytes().length + Long.BYTES)
+                .fixed64(salt ^ sender)
+                .raw(action.bytes()));
         int row = (int) hash.first() & (places - PLACES_PER_ROW);
         int mark = ((int) hash.second() | Integer.MIN_VALUE) & ~TIME_MASK;
         int now = (int) (nowMillis / TICK_MILLIS) & TIME_MASK;

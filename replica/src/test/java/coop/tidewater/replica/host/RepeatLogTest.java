@@ -25,17 +25,26 @@ class RepeatLogTest {
     /** Whoever has seen an action can send other bytes with its signature, and so with its tag. */
     @Test
     void aForgeryDoesNotUseUpAnActionsTurn() {
-        assertThat(log.isOverdue(item(1), 0, QUEUE_OF_20_S)).isFalse();
+        assertThat(log.isOverdue(item(1), 0, 0, QUEUE_OF_20_S)).isFalse();
         assertThat(item(2).tag()).isEqualTo(item(1).tag());
 
-        assertThat(log.isOverdue(item(2), 40_000, QUEUE_OF_20_S)).isFalse();
-        assertThat(log.isOverdue(item(1), 40_000, QUEUE_OF_20_S)).isTrue();
+        assertThat(log.isOverdue(item(2), 0, 40_000, QUEUE_OF_20_S)).isFalse();
+        assertThat(log.isOverdue(item(1), 0, 40_000, QUEUE_OF_20_S)).isTrue();
+    }
+
+    @Test
+    void norDoesAnotherSendersCopy() {
+        assertThat(log.isOverdue(item(1), 1, 0, QUEUE_OF_20_S)).isFalse();
+        assertThat(log.isOverdue(item(1), 2, 0, QUEUE_OF_20_S)).isFalse();
+
+        assertThat(log.isOverdue(item(1), 2, 40_000, QUEUE_OF_20_S)).isTrue();
+        assertThat(log.isOverdue(item(1), 1, 40_000, QUEUE_OF_20_S)).isTrue();
     }
 
     private long overdueBetween(int firstSecond, int lastSecond) {
         return IntStream.iterate(firstSecond, second -> second <= lastSecond, second -> second + 2)
                 .mapToLong(second -> IntStream.range(0, ACTIONS)
-                        .filter(number -> log.isOverdue(item(number), second * 1_000L, QUEUE_OF_20_S))
+                        .filter(number -> log.isOverdue(item(number), 0, second * 1_000L, QUEUE_OF_20_S))
                         .count())
                 .sum();
     }
