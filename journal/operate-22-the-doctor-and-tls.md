@@ -10,4 +10,6 @@ Found by a tester. It is a twin of [operate-14](operate-14-the-doctor-passes-a-h
 
 **The tests.** `DeploymentTest.overTls...` and `FoundingTest.theDoctorFailsANodeThatRunsAndIsSilentOrLacksItsFoundingState`. Both fail without the fix.
 
+**The first case again.** On real processes `doctor` fails the halted node.
+
 **The cost.** `doctor` fails a node that is still loading its state, and says that this may be why.

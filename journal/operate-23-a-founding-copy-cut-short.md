@@ -10,4 +10,6 @@ Found by a tester. It is a twin of [storage-7](storage-7-a-flipped-bit-in-a-foun
 
 **The tests.** `FoundingCopyTest.aCopyThatWasCutShortIsDamaged` and `FoundingTest.theDoctorFailsANodeThatRunsAndIsSilentOrLacksItsFoundingState`.
 
+**The first case again.** On real processes the node set the copy aside, and came back.
+
 **The cost.** None.

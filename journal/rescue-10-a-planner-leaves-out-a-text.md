@@ -10,4 +10,6 @@ Found by a tester. It is a twin of [operate-9](operate-9-a-rescued-post-without-
 
 **The test.** `RescuePlansTest.alsoIfTheLiarPlans`, which fails without the fix.
 
+**The first case again.** On real processes the honest nodes gave the text, with the liar away.
+
 **The cost.** None.

@@ -8,6 +8,8 @@ Found by a review, by reading.
 
 **The fix.** When the certified block that a node differs from ends its epoch, the data folder notes that. From then on the node has no seat in that epoch, and only follows its blocks. It still keeps the evidence, which is the record of what the rescue left out.
 
-**The test.** `RescuePlansTest.norFromComingBackWithoutAnyStepOfTheRescue`.
+**The test.** `RescuePlansTest.norFromComingBackWithoutAnyStepOfTheRescue`, which fails without the fix.
+
+**The first case again.** On real processes the node halted once, kept its ledger, and served in the new epoch.
 
 **The cost.** One more file in the data folder. Such a node still halts once, and starts again by itself.
