@@ -7,4 +7,17 @@ best tickets of one camp from the other, so that each copies a winner of its own
 
 **The cause.** A ticket can be read before the voters have fixed what they endorse.
 
-**No fix was tried.** The known cure is a threshold coin, which needs a shared key for each roster, and so a distributed key generation at every change of roster, with its own faults and a change to rescues.
+**The attempt.** A throwaway build drew among the witnesses that a voter strongly sees, and not all that it endorses, since voters have most of those in common. The test then passed, under ten seeds, at the first draw.
+But an enemy that lets a bare supermajority endorse the best ticket, and keeps four of those events from the other camp, again held all ten open for sixty rounds. It was not kept. Whoever makes the test pass should try that enemy too.
+
+**Why no such rule will do.** A voter can wait for only a supermajority, since the rest may be dead. So an enemy with the links chooses a third of what each voter sees, and if it can read which value would win, it shows that to half of them.
+A ticket that is committed to first, and opened later, has its opening delayed in the same way. Waiting longer beats an enemy whose delays are bounded, and the [slowdown](../docs/ORDER.md#memory-while-an-election-is-open) already waits ever longer.
+
+**What a fix needs.** A value that any supermajority can compute alike, and no third can compute before: a threshold coin. The block keys will not do, since their sum depends on who signs. That means:
+
+- a key that is shared among each roster, made without a dealer and in spite of liars, at the founding, at every change of roster, and after every rescue. We would have to write that protocol, as the libraries that we use have none;
+- a way to get its share back for a node that has lost its disk;
+- shares in place of tickets, and a draw that is read a round later, which changes `Election` and step 4 of its argument;
+- the key in each roster, and so in all that verifies one.
+
+The requirements do not rule that out. It was not begun.

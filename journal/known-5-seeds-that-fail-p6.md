@@ -13,4 +13,8 @@ The seed had since come to pass by drift, but its plan failed under 18 of 30 oth
 Now a peer whose link breaks within 5 s of a page gets its pages at a tenth of the rate for 10 s, in a lane of their own. All 30 pass. `ThinLinksTest.aPageThatBreaksTheLinkIsSentSlowlyNextTime` fails with the mutant `pages-never-slowed`.
 It costs a node that restarts while it fetches pages those 10 s. Slowing all pages would have let a liar do that by calling again.
 
+**Fresh seeds.** `./commons sim --first-seed N --seeds COUNT`. No run's code was the last, since each failure changed it, and the 20,000 that were meant did not fit on a busy machine.
+
+SEEDS
+
 Seed 11024508, which journal 480 could not explain, was explained by the same review: a queued request counted no tries, so nobody but a liar was asked. `cd2571f7` mended that.

@@ -9,17 +9,23 @@ Found by a review. A twin of [order-2](order-2-a-hoard-beyond-a-sponsors-means.m
 **The fix.** A sponsor has 512 MiB ÷ seats until its events are pruned, and all that comes from the bottom up has 1.5 GiB. A whole event shares the graph's names. A known forker's events are not checked ahead.
 `SponsoredForksFillTheHeapTest`, the first case, passes, and so does `AvailabilityTest.amongThreeHundredPledgesDoNotFillTheHeap`. Both compute the bytes, and do not measure them.
 
-**What is open.** A limit that keeps the heap can refuse an honest node. Each honest node may have built on a pledge of each liar's forks, which at 300 seats is 99 MB for each liar, and its own chain of empty events adds 21 MB.
-So 14 liars of 300 can, by arithmetic, fill the room, and stop the network for good. At 31 seats a third cannot. `AvailabilityTest.andLeaveRoomForTheNextHonestPeer` shows it at one node, and is expected to fail.
-Nobody has done it to a whole network: the liars must get their forks built on by most honest nodes before any is found out.
+**What is open.** A limit that keeps the heap can refuse an honest node. Each honest node may have built on a pledge of each liar's forks, and each liar can list a long chain of its own.
+By the table in [SECURITY.md](../docs/SECURITY.md#hoards) three liars of 300 can so fill the room, and ten without any fork. The figure that stood here, 14, left out the names of old parents ([order-9](order-9-a-restart-backs-junk.md)) and the liars' own chains.
+At 31 seats a third cannot. `AvailabilityTest.andLeaveRoomForTheNextHonestPeer` shows it at one node, and is expected to fail. Nobody has done it to a whole network.
 
-**For whoever goes on.** The product of seats, liars and pledge must fit, so at 300 a pledge would have to be 54 KB, which is less than two of the longest events. Ways to get there:
+**What was narrowed.** The room is now three eighths of the heap, if that is more than 1.5 GiB. So such a stall ends when the nodes are started with larger heaps (`aRestartWithALargerHeapMakesThatRoom`, at one node).
 
-- Confirm sooner than by ordering. A witness that is strongly seen has been built on by a supermajority, a round or two earlier. That would allow a pledge of about a third.
-- One pledge for the third of the creators that weigh most, together, in place of one for each. A busy creator then borrows from idle ones. With the first, that comes to about 7 MB a node at the peak, or 2 GB: still at the edge.
-- Leave the payloads of unconfirmed events in the log, and read them when they are ordered. An event then takes 3.4 KB at 300 seats whatever it carries, and the pledge for payload is a limit on the disk. With the first, that fits.
-- Once a creator is known to fork, build on no more of its events unless they are confirmed. That does not help the bound, but makes the attack a race.
+**The attempt.** For a third of 300 to fit, a pledge would have to be 22 KB, which is one event with its parents' names, and the liars' own chains would need a limit too. A throwaway build confirmed each witness as soon as it was strongly seen,
+two rounds before the order does, and tried smaller pledges. It ran at 100 nodes, where such an event counts 7.8 KB: `./commons sim --scenario peak --nodes 100 --peak-seconds 4 --rate-factor 0.33 --member-factor 0.05`, once each.
 
-Besides, a node forgets its pledges and confirmations when it stops ([order-8](order-8-a-pledge-after-a-restart.md)). Logging them would close the two gaps that this leaves.
-A tester found more by reading. After a start a node backs junk in its log, and its accounts of memory begin at nothing, so restarts in a stall void the bound; logging what is backed, and charging the log to the accounts, would mend that.
-And one liar can fill one node's pledge with a side branch, so that it builds on none of the peers that build on the liar, until that is pruned: nobody answers a poll while rounds are quick.
+| Pledge | Events | p50 / p99 | Rounds a second |
+|---|---|---|---|
+| 880 KB, as shipped | 113 | 475 / 618 ms | 6.25 |
+| 50 KB | 6 | 475 / 618 ms | 6.25 |
+| 10 KB | 1 | 9.8 / 18.4 s | 0.75 |
+
+So the pledge that would fit stops an honest network, since every step then waits for two polls. Six events would do, but that is 200 KB at 300 seats, and by arithmetic raises the three liars only to seven.
+It would also walk every parent of every event on the replica's thread, which the simulator does not charge for. It was not kept.
+
+**For whoever goes on.** All of these together would, by arithmetic, fit a third of 300 into some 4 GB, and so need a heap of 10 GB: that early confirmation; one shared copy of each name below the floor, so that an event counts 3.4 KB;
+a pledge of 60 KB; and a limit on a peer's own unconfirmed chain, for which step 3 of the argument must change. Keeping payloads on disk does not help: what honest nodes have built on is ordered in the end, in one block.

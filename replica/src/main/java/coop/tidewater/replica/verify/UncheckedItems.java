@@ -1,6 +1,7 @@
 package coop.tidewater.replica.verify;
 
 import static coop.tidewater.replica.Tuning.UNCHECKED_ITEMS;
+import static coop.tidewater.replica.Tuning.UNCHECKED_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCHECKED_TIMES_USUAL;
 
 import coop.tidewater.protocol.roster.Roster;
@@ -13,13 +14,18 @@ import java.util.stream.Stream;
 
 /**
  * Each creator's items that the ledger would still have to check, if they were ordered now. A creator is <em>costly</em> while it has
- * far more of them than an honest one. That is relative, so an overload of all makes nobody costly, and never more than can be lying.
+ * far more of them than an honest one, and than are soon checked. That is relative, so an overload of all makes nobody costly, and never more than can be lying.
  */
 final class UncheckedItems {
     private final int tolerated;
     private final Predicate<Case> isSettled;
     private final List<List<Case>> byCreator;
     private final long[] counts;
+
+    /** By creator, the items that were lately found good, here or by vouchers. Each counts less as it ages. */
+    private final double[] cleared;
+
+    private long reviewedMillis;
     private long limit = UNCHECKED_ITEMS;
 
     UncheckedItems(Roster roster, Predicate<Case> isSettled) {
@@ -27,6 +33,7 @@ final class UncheckedItems {
         this.isSettled = isSettled;
         this.byCreator =
                 Stream.<List<Case>>generate(ArrayList::new).limit(roster.size()).toList();
+        this.cleared = new double[roster.size()];
         this.counts = new long[roster.size()];
     }
 
@@ -35,10 +42,17 @@ final class UncheckedItems {
         counts[opened.event.creator()] += opened.event.payload().count();
     }
 
+    void cleared(Case good) {
+        cleared[good.event.creator()] += good.event.payload().count();
+    }
+
     /** Lets go of what is settled. Until then the counts may be too high. */
-    void review() {
+    void review(long nowMillis) {
+        double kept = Math.exp((double) (reviewedMillis - nowMillis) / UNCHECKED_MILLIS);
+        reviewedMillis = nowMillis;
         for (int creator = 0; creator < counts.length; creator++) {
             List<Case> cases = byCreator.get(creator);
+            cleared[creator] *= kept;
             cases.removeIf(isSettled);
             counts[creator] = cases.stream()
                     .mapToLong(open -> open.event.payload().count())
@@ -50,7 +64,7 @@ final class UncheckedItems {
     }
 
     boolean isCostly(int creator) {
-        return counts[creator] > limit;
+        return counts[creator] > (double) limit + cleared[creator];
     }
 
     /** Oldest first. */
