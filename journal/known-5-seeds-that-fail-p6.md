@@ -15,6 +15,14 @@ It costs a node that restarts while it fetches pages those 10 s. Slowing all pag
 
 **Fresh seeds.** `./commons sim --first-seed N --seeds COUNT`. No run's code was the last, since each failure changed it, and the 20,000 that were meant did not fit on a busy machine.
 
-SEEDS
+| Code | From | Seeds | Failed |
+|---|---|---|---|
+| with order-9 and the delay of order-3 mended | 81,000,000 | 2,000 | none |
+| and the slow pages | 81,002,000 | 1,000 | 81002608 |
+| and the forger mended | 82,000,000 | 4,000 | 82003704, 82003972 |
+| 0a42ff1d | 83,000,000 | 4,000 | none |
+
+In 81002608 the simulated forger itself threw, on the empty items of its own hoard; it now passes over them. 82003704 is [order-12](order-12-a-hoard-behind-a-thin-uplink.md).
+In 82003972 two liars got their costly items ordered, and rounds were decided but no block was made, on ledgers that were drawn at least 70 times too slow. It passes, as does its plan under ten other seeds, since a second liar must sponsor them ([order-3](order-3-costly-items.md)).
 
 Seed 11024508, which journal 480 could not explain, was explained by the same review: a queued request counted no tries, so nobody but a liar was asked. `cd2571f7` mended that.

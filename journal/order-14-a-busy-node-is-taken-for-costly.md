@@ -8,6 +8,6 @@ Found by a tester, in the fix of [order-3](order-3-costly-items.md), which cause
 
 **The fix.** A creator may also have as many items waiting as proved good in the last half second, and items that prove good use up no ration.
 
-**Test.** The scenario `one-busy-node`, which fails without it. The first case now has a p99 of 1.4 to 3.9 s under three seeds, and nothing is given up.
+**Test.** The scenario `one-busy-node`, whose second seed had a p99 of 11.5 s without it, against a limit of 6. The first case now has a p99 of 1.4 to 3.9 s under three seeds, and nothing is given up.
 
 **Cost.** A liar's well-signed junk is checked as fast as spare cores allow, and then ordered. It was not tried on real processes, whose intake gave out first on a busy machine.
