@@ -22,7 +22,8 @@ In the first run each node read 2 to 4 MB from the archive in about 90 s, where 
 **Tests.** `ThinUplinkTest` was the expected failure, and passes. `ReplyPartsTest` has what a lying node may try.
 
 **Rerun.** With the trial unchanged, seed 9161 still exited with 1: four answers were withheld, and none lost. The three that it printed were two pages and a block.
-There the trial was wrong. Two pages cannot cross that link in the 5 s of one try, and each new try put another behind them. It now waits on for a page or block that it has asked a node for, within the same 45 s.
-So changed, at d2ea0727, it keeps every promise.
+There the trial was wrong. Two pages cannot cross that link in the 5 s of one try, and each new try put another behind them. It now waits on for a page or block that it has asked a node for, while parts keep coming and within the same 45 s.
+A tester found that a first form of this let the old code pass too. So while a page is on its way, the trial now demands a short answer on that connection every second, at the first try.
+With that, 821029b4 withholds 116 answers, and fc9d4110 keeps every promise.
 
 **Cost.** A new frame, 7, which every client of the WebSocket that asks for blocks or pages must read. The Java library and `lab/outside` do; the TypeScript library uses HTTP. The library holds a long reply twice for a moment.
