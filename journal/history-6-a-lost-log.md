@@ -7,7 +7,10 @@ Found by a tester.
 **Cause.** RocksDB replayed the newer log over the hole. `SyncMark` compares only the newest write, which was there. A snapshot's gap begins at the last checkpoint, which was there too.
 
 **Fix.** RocksDB now notes each closed log in its manifest, and reports a missing or short one as corruption. The node sets the ledger aside and fetches everything, and `audit` fails.
+Another tester then left the same hole with a log of the right length that read as zeros. So each log now also names where the one before it ended, and no replay passes a hole.
 
-**Test.** `DamagedLogTest.aLostLogIsDamageThoughALaterOneIsWhole`, which was seen to fail before.
+**Tests.** `DamagedLogTest.aLostLogIsDamageThoughALaterOneIsWhole` and `noLogIsReplayedAfterOneThatReadsAsZeros`, which were seen to fail before.
 
-**Cost.** A record in the manifest for each log.
+**Rerun.** Both testers' trials keep every promise (`lost-files` and its form with zeros, seed 41273). Repeated losses of power on all four nodes had no ledger taken for damaged.
+
+**Cost.** A record in the manifest for each log, and one in the log.

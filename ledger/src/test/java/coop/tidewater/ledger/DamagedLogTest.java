@@ -55,9 +55,33 @@ class DamagedLogTest {
         assertThat(log).hasBinaryContent(bytes);
     }
 
-    /** RocksDB begins a second log when one table is full. The first stays, for what the other tables have in it. */
     @Test
     void aLostLogIsDamageThoughALaterOneIsWhole() throws IOException {
+        fillTwoLogs();
+        Files.delete(logs().getFirst());
+
+        assertThatThrownBy(() -> RocksStore.requireSound(folder)).matches(DamagedLogTest::isDamage);
+        assertThatThrownBy(() -> RocksStore.open(folder).close()).matches(DamagedLogTest::isDamage);
+    }
+
+    /** RocksDB takes zeros for room that was never used. */
+    @Test
+    void noLogIsReplayedAfterOneThatReadsAsZeros() throws IOException {
+        fillTwoLogs();
+        Path older = logs().getFirst();
+        Files.write(older, new byte[(int) Files.size(older)]);
+
+        assertThatThrownBy(() -> RocksStore.requireSound(folder)).matches(DamagedLogTest::isDamage);
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(Table.BLOCK_HEADERS, 2)).isEmpty();
+        } catch (StoreException e) {
+            // It cannot go back to before the hole, if the full table was saved in time.
+            assertThat(e.isDamage()).isTrue();
+        }
+    }
+
+    /** RocksDB begins a second log when one table is full. The first stays, for what the other tables have in it. */
+    private void fillTwoLogs() throws IOException {
         try (RocksStore store = RocksStore.open(folder)) {
             store.write(List.of(Run.of(Table.BLOCK_HEADERS, 1, new byte[100])));
             for (int key = 1; logs().size() < 2; key++) {
@@ -66,10 +90,6 @@ class DamagedLogTest {
             store.write(List.of(Run.of(Table.BLOCK_HEADERS, 2, new byte[100])));
             store.sync();
         }
-        Files.delete(logs().getFirst());
-
-        assertThatThrownBy(() -> RocksStore.requireSound(folder)).matches(DamagedLogTest::isDamage);
-        assertThatThrownBy(() -> RocksStore.open(folder).close()).matches(DamagedLogTest::isDamage);
     }
 
     private static boolean isDamage(Throwable failure) {
