@@ -6,8 +6,10 @@ Found by a tester.
 
 **Cause.** Only a new checkpoint pruned, and posts only at the ninth since the start. A halted node takes none.
 
-**Fix.** A ledger prunes as it opens, by what was released at its last checkpoint.
+**Fix.** A ledger prunes blocks, lines and posts as it opens, by what was released at its last checkpoint.
 
 **Test.** `OldPostsTest.aLowerLimitFreesWhatIsReleasedAtTheStart`, which was seen to fail before.
+
+**Rerun.** The tester's script exits with 0.
 
 **Cost.** A restart may drop released posts up to eight checkpoints sooner. That delay is for the older snapshots, which a restarted node does not serve.

@@ -281,6 +281,7 @@ class OldPostsTest {
     void aLowerLimitFreesWhatIsReleasedAtTheStart() {
         MemoryStore store = town.founded.copy();
         Ledger first = Ledger.open(town.genesis, store, Runnable::run, ALWAYS);
+        town.perform(first, AUTHOR, new Operation.Transfer(1, 1));
         passHours(first, 20);
         release(first, new Reach(10, 1));
         assertThat(first.blocks(9, 1)).hasSize(1);
@@ -288,6 +289,7 @@ class OldPostsTest {
         Ledger restarted = open(store);
 
         assertThat(restarted.blocks(9, 1)).isEmpty();
+        assertThat(restarted.lines().volumeAt(1)).isEmpty();
         assertThat(store.get(Table.POST_BODIES, 0)).isEmpty();
         assertThat(restarted.blocks(11, 1)).hasSize(1);
         assertThat(read(restarted, Post.PER_PAGE).text()).isEqualTo(Town.oldBody(Post.PER_PAGE));
