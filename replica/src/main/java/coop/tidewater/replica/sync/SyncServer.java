@@ -10,6 +10,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class SyncServer {
     private record Reading(int peer, Message.Request request) {}
 
-    /** The peers take turns in it, and the next answer is read only when the last has nearly left. */
+    /** The peers take turns in it, whoever has cost least first, and the next answer is read only when the last has nearly left. */
     private final class Line {
         /** Each peer's requests, with when each was last made. One stays while it is answered, so a repeat adds nothing. */
         final SequencedMap<Integer, Map<Message.Request, Long>> turns = new LinkedHashMap<>();
 
+        /** The time that each peer's answers have taken to find. It is kept only where that is not bounded by their length. */
+        final Map<Integer, Long> spentMillis = new HashMap<>();
+
         final Lane lane;
+        long beganMillis;
 
         @Nullable
         Reading reading;
@@ -44,12 +49,15 @@ public final class SyncServer {
             }
             endTurn.run();
             turns.values().removeIf(Map::isEmpty);
-            Map.Entry<Integer, Map<Message.Request, Long>> turn = turns.firstEntry();
+            Map.Entry<Integer, Map<Message.Request, Long>> turn = turns.entrySet().stream()
+                    .min(Comparator.comparing(each -> spentMillis.getOrDefault(each.getKey(), 0L)))
+                    .orElse(null);
             if (turn != null) {
                 turns.putLast(turn.getKey(), turn.getValue());
                 Message.Request oldest = turn.getValue().keySet().iterator().next();
                 endTurn = () -> turn.getValue().remove(oldest);
                 reading = new Reading(turn.getKey(), oldest);
+                beganMillis = clock.nowMillis();
                 effects.serve(turn.getKey(), oldest);
             }
         }
@@ -118,6 +126,9 @@ public final class SyncServer {
                 .findFirst()
                 .orElseThrow();
         line.reading = null;
+        if (line.lane == Lane.CHAINS) {
+            line.spentMillis.merge(peer, clock.nowMillis() - line.beganMillis, Long::sum);
+        }
         if (laneOf(read.request) == Lane.PAGES) {
             pageMillis.put(peer, clock.nowMillis());
         }

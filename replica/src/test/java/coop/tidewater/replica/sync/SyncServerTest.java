@@ -9,6 +9,7 @@ import coop.tidewater.replica.wire.Message;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The server is slow over its first answer. */
@@ -50,6 +51,30 @@ class SyncServerTest {
         answerAll();
 
         assertThat(heightsRead).containsExactly(1L, 2L, 3L);
+    }
+
+    /** The asker chooses how long it takes to find the chains, and an honest one has only one question open. */
+    @Test
+    void aCrowdThatAsksForDearChainsDoesNotKeepAnotherPeerWaiting() {
+        var served = new ArrayList<Integer>();
+        var slow = (Effects) Proxy.newProxyInstance(
+                Effects.class.getClassLoader(),
+                new Class<?>[] {Effects.class},
+                (_, _, arguments) -> served.add((Integer) arguments[0]));
+        var donor = new SyncServer(slow, node.sendQueue, node);
+        var request = new Message.AskChains(1, 1);
+        int honest = 0;
+        for (int turn = 0; turn < 30; turn++) {
+            IntStream.rangeClosed(1, 10).forEach(liar -> donor.receive(liar, request));
+            if (turn == 29) {
+                donor.receive(honest, request);
+            }
+            donor.tick();
+            node.pass(1_000);
+            donor.served(served.getLast(), Message.Slice.of(request, new byte[0]));
+        }
+
+        assertThat(served.getLast()).isEqualTo(honest);
     }
 
     private void ask(int... heights) {
