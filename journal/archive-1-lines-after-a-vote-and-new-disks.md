@@ -9,4 +9,6 @@ every block since the vote, but wrote no lines of them, and so attested to nothi
 
 **Fix and cost.** Those of [history-1](history-1-new-disks-have-no-lines.md).
 
+**Rerun.** `twice-with-a-vote` is the tester's trial, but asks for nothing that the vote gave up. It keeps every promise.
+
 **Test.** `ReleaseVoteTest.theFirstArchiveMayComeAfterAVoteAndNewDisks` was an expected failure. Its node on a new disk now fills in, as a real one does before it is back.

@@ -8,7 +8,7 @@ Found while fixing storage-3.
 
 **Fix.** `Survey` notes the nodes that had no say. A further thread asks those for their status every second. When one answers, and at each start, it goes over the gap without rests. It asks the nodes where their own blocks go on, and so passes over the rest at one step.
 
-**Test.** `ReleaseVoteTest.whatOnlyANodeThatWasAwayHasIsTakenAsSoonAsItIsBack`, which was seen to fail with that thread idle. It was not tried on real processes.
+**Test.** `ReleaseVoteTest.whatOnlyANodeThatWasAwayHasIsTakenAsSoonAsItIsBack`, which was seen to fail with that thread idle. A tester then saw the blocks and their lines come on real processes.
 
 **What no archive can help.** A node that is over its `history` drops what the vote let go at its next checkpoint, which may come while it is still catching up. Freeing the disks is what the vote is for. The manual says to raise `history` first on such a node.
 

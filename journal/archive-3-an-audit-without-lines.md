@@ -10,4 +10,6 @@ Found by a tester.
 
 **Tests.** `ArchiveFaultsTest.anAuditFailsAnArchiveThatHasLostItsLinesOrItsProgress` and `aGenesisWithAFlippedBitIsMended...`, which were seen to fail before.
 
+**Rerun.** The tester's script is content with all its cases but that of a sound archive without `progress`.
+
 **Cost.** The format of `progress`, and up to one more write of it for each segment. An archive cannot be audited before it holds its first segment or page. The tester wanted a sound one without `progress` to pass; but nothing then says where it should end.

@@ -10,6 +10,8 @@ Found by a tester. It is the rest of storage-11 and door-10.
 
 **Test.** `HostileArchiveUseTest.anArchiveThatSendsMuchAndGivesNothingIsAskedAfterTheOthers`, which was seen to fail before.
 
-**What is left.** A liar is first again when its cost has faded, after some minutes, and can then use up to 5 s of the ration. It is also asked for whatever no other archive has.
+**What is left.** A liar is first whenever it has cost less than the others. So on a busy node it can still use as much of the ration as an honest archive, in bursts of up to 5 s. It is also asked for whatever no other archive has.
+
+**Rerun.** `--seed 41357 --nodes 4 --seconds 40 --rate 120 --trial wasteful-archive,posts,recall` keeps every promise. The recall took 28 s, for 83 to 106 s before, and 6 s with no liar.
 
 **Cost.** A near archive gets more of the questions than a far one.

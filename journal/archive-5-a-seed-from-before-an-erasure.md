@@ -10,4 +10,6 @@ Found by a tester.
 
 **Test.** `ArchiveFaultsTest.aSeedsPageIsOfUseThoughOneOfItsPostsWasErasedSince`, which was seen to fail before.
 
+**Rerun.** The tester's script exits with 0.
+
 **Cost.** Such a page is written twice.

@@ -10,4 +10,6 @@ Found by a tester. Its root is history-1, as is archive-1's.
 
 **Tests.** `ReleaseVoteTest.anArchiveWithAGapGoesOnAfterNewDisksThoughAccountsHaveBeenOpened`, which was seen to fail before, and `...ThoughADormantAccountIsPaid`, which was an expected failure.
 
+**Rerun.** In the tester's trial (seed 18057) the archive goes on after the new disks. With the recorder told what the trial's own votes gave up, it keeps every promise.
+
 **Cost.** That of history-1, and one more number for each gap in the catalogue of lines.
