@@ -8,7 +8,7 @@ Found by a review.
 
 **The fix.** An item counts for 64 bytes at least, the signature that every sound one ends in: in an event's limit, so that this event is now refused unread, and in its cost. And an event stands against its creator until its round is within two of the certified one.
 
-**Tests.** `EventBufferTest.anEventOfMoreItemsThanCouldBeSoundIsRefused`; `UncertifiedRoundsTest`, with the mutant `forgiven-before-certified`; `CostlyItemsTest`, on real processes, which is kept out of CI, runs with `-DexcludedGroups=none -Dhoards=all`, and has not been run with the fix.
+**Tests.** `EventBufferTest.anEventOfMoreItemsThanCouldBeSoundIsRefused`; `UncertifiedRoundsTest`, with the mutant `forgiven-before-certified`; `CostlyItemsTest`, on real processes, which is kept out of CI, runs with `-DexcludedGroups=none -Dhoards=all`, and passes. Its first case's events are now refused unread; its second sends bad signatures, and fails without the fix of the delay below.
 The random seeds draw empty items too.
 
 **Reruns.** The script that showed it, on four real processes with 1 GB each and a very busy machine. With empty items every payment got its receipt. With bad signatures, or one good payment repeated, no node died,
