@@ -13,7 +13,7 @@ The seed had since come to pass by drift, but its plan failed under 18 of 30 oth
 Now a peer whose link breaks within 5 s of a page gets its pages at a tenth of the rate for 10 s, in a lane of their own. All 30 pass. `ThinLinksTest.aPageThatBreaksTheLinkIsSentSlowlyNextTime` fails with the mutant `pages-never-slowed`.
 It costs a node that restarts while it fetches pages those 10 s. Slowing all pages would have let a liar do that by calling again.
 
-**Fresh seeds.** `./commons sim --first-seed N --seeds COUNT`. No run's code was the last, since each failure changed it, and the 20,000 that were meant did not fit on a busy machine.
+**Fresh seeds.** `./commons sim --first-seed N --seeds COUNT`. The code changed between the runs, and the 20,000 that were meant did not fit on a busy machine. Each run was stopped, and only whole thousands are counted.
 
 | Code | From | Seeds | Failed |
 |---|---|---|---|
@@ -21,6 +21,7 @@ It costs a node that restarts while it fetches pages those 10 s. Slowing all pag
 | and the slow pages | 81,002,000 | 1,000 | 81002608 |
 | and the forger mended | 82,000,000 | 4,000 | 82003704, 82003972 |
 | 0a42ff1d | 83,000,000 | 4,000 | none |
+| with order-14 mended | 84,000,000 | 2,000 | none |
 
 In 81002608 the simulated forger itself threw, on the empty items of its own hoard; it now passes over them. 82003704 is [order-12](order-12-a-hoard-behind-a-thin-uplink.md).
 In 82003972 two liars got their costly items ordered, and rounds were decided but no block was made, on ledgers that were drawn at least 70 times too slow. It passes, as does its plan under ten other seeds, since a second liar must sponsor them ([order-3](order-3-costly-items.md)).

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -32,12 +33,12 @@ class HoardLargerThanTheBufferTest {
         public void outgoing(int peer, Message message, Channel links) {}
     };
 
-    private static Script attack(int nodes, int eventsEach) {
+    private static Script attack(int nodes, int eventsEach, boolean hasLongItems) {
         List<Integer> gang =
                 IntStream.range(nodes - (nodes - 1) / 3, nodes).boxed().toList();
         return new Script(nodes)
                 .during(3, 4, new SimFault.ForGood(new SimFault.Lie(gang, _ -> SILENT)))
-                .during(5, 6, new Hoard(gang, eventsEach));
+                .during(5, 6, new Hoard(gang, eventsEach, hasLongItems));
     }
 
     private static void goesOn(Script script) {
@@ -47,10 +48,16 @@ class HoardLargerThanTheBufferTest {
     /** 28 MB, where a sender has 17 among 31. */
     @Test
     void theNetworkGoesOn() {
-        goesOn(attack(31, 23));
+        goesOn(attack(31, 23, false));
     }
 
-    private record Hoard(List<Integer> nodes, int eventsEach) implements SimFault {
+    /** Those proofs are so many that the victim drops most of the line for that alone. */
+    @Test
+    void alsoIfTheItemsAreFewAndLong() {
+        goesOn(attack(31, 23, true).withStandIns());
+    }
+
+    private record Hoard(List<Integer> nodes, int eventsEach, boolean hasLongItems) implements SimFault {
         @Override
         public void begin(World world) {
             Machine front = world.machines().get(nodes.getLast());
@@ -94,10 +101,13 @@ class HoardLargerThanTheBufferTest {
             return graph.eventsOf(round).getFirst().ref();
         }
 
-        /** Proofs for another epoch, which the ledger ignores. So there is nothing to convict anybody of. */
-        private static Payload filler(Hashgraph graph, Insider liar) {
+        /** Proofs for another epoch, which the ledger ignores, or one post again and again. So there is nothing to convict anybody of. */
+        private Payload filler(Hashgraph graph, Insider liar) {
             var header = graph.eventsOf(graph.highestRound()).getFirst().signedHeader();
-            Item item = new ForkProof(99, 0, header, header).toItem();
+            Item item = hasLongItems
+                    ? StandInSigner.sign(liar.network(), 0, 0, Operation.Publish.unsalted(0, new byte[16_000]))
+                            .toItem()
+                    : new ForkProof(99, 0, header, header).toItem();
             return Payload.of(Collections.nCopies(
                     EventLimits.maxPayloadBytes(liar.roster().size()) / item.encodedBytes(), item));
         }
