@@ -54,7 +54,7 @@ final class EqualActions {
     private enum Effect {
         /** A second does no harm, and an old receipt does not show that it holds now. */
         SETS,
-        /** An old receipt is as good as a new one. */
+        /** Nothing can undo it, so an old receipt is as good as a new one. */
         LASTS,
         /** A second may do harm, and only the member knows whether one is meant. */
         ADDS
@@ -64,6 +64,7 @@ final class EqualActions {
         return switch (operation) {
             case Operation.Vote _,
                     Operation.AddKey _,
+                    Operation.RotateKey _,
                     Operation.Recover _,
                     Operation.Collect _,
                     Operation.Invite _,
@@ -76,11 +77,7 @@ final class EqualActions {
                     Operation.WithdrawApproval _,
                     Operation.Move _,
                     Operation.SetPublicAddress _ -> Effect.SETS;
-            case Operation.Enrol _,
-                    Operation.RotateKey _,
-                    Operation.Erase _,
-                    Operation.Enact _,
-                    Operation.DismissSteward _ -> Effect.LASTS;
+            case Operation.Enrol _, Operation.Erase _, Operation.Enact _, Operation.DismissSteward _ -> Effect.LASTS;
             default -> Effect.ADDS;
         };
     }
@@ -123,7 +120,7 @@ final class EqualActions {
             } catch (CompletionException e) {
                 boolean isKeyGone =
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
-                return doneLately(isKeyGone ? spent : List.of()).orElseThrow(() -> e);
+                return doneAlready(isKeyGone ? spent : List.of()).orElseThrow(() -> e);
             }
             Optional<PendingFile> own = PendingFile.keepAfter(equal, home.wallet(), action, this::isEqual);
             if (own.isPresent()) {
@@ -134,7 +131,7 @@ final class EqualActions {
 
     private Done send(PendingFile own, List<PendingFile> spent) throws IOException {
         Receipt receipt = Sending.receiptOf(session, own);
-        Optional<Done> earlier = receipt.outcome().succeeded() ? Optional.empty() : doneLately(spent);
+        Optional<Done> earlier = receipt.outcome().succeeded() ? Optional.empty() : doneAlready(spent);
         Done done = earlier.orElse(new Done(own, receipt));
         for (PendingFile file : earlier.isPresent()
                 ? Stream.concat(Stream.of(own), spent.stream()).toList()
@@ -222,16 +219,18 @@ final class EqualActions {
                         + "\nIf you mean to do the same once more, add --again " + receipt.position());
     }
 
-    /** For when the rules refuse the new action or its key, as they do if an earlier one has just done the same. */
-    private Optional<Done> doneLately(List<PendingFile> spent) {
-        if (effect != Effect.SETS || spent.isEmpty() || !new PresentState(session, account).holds(wanted)) {
+    /** For when the rules refuse the new action or its key, as they do if an earlier one has done the same. */
+    private Optional<Done> doneAlready(List<PendingFile> spent) {
+        if (effect != Effect.SETS
+                || spent.isEmpty()
+                || !new PresentState(session, account, key.secret().publicKey()).holds(wanted)) {
             return Optional.empty();
         }
         Optional<Done> done = spent.stream()
-                .flatMap(file -> successIn(Fate.of(session.client(), file.action()))
-                        .filter(this::isRecent)
-                        .map(receipt -> new Done(file, receipt))
-                        .stream())
+                .flatMap(file ->
+                        successIn(Fate.of(session.client(), file.action()))
+                                .map(receipt -> new Done(file, receipt))
+                                .stream())
                 .findFirst();
         done.ifPresent(_ -> home.say("An earlier command has done it."));
         return done;

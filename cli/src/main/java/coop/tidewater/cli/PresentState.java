@@ -7,12 +7,15 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import java.util.List;
 import java.util.Optional;
 
-/** Whether what an account has asked for is so now. An old receipt does not show that, since somebody may have undone it. */
-record PresentState(Session session, long account) {
+/** Whether what an account has asked for is so now. An old receipt does not show that, since somebody may have undone it.
+ * What no read shows, such as an approval of a closed proposal, does not hold. */
+record PresentState(Session session, long account, PublicKey signingKey) {
     boolean holds(Operation wanted) {
         return switch (wanted) {
             case Operation.Vote(long ward, Motion motion) -> holds(motion, session.access(ward));
@@ -20,14 +23,20 @@ record PresentState(Session session, long account) {
                 holds(new Motion.KeepOnly(next.key()), session.access(ward));
             case Operation.AddKey(NewKey added) ->
                 session.access(account).keys().contains(added.key());
+            case Operation.RotateKey(NewKey next) -> {
+                List<PublicKey> keys = session.access(account).keys();
+                yield keys.contains(next.key()) && !keys.contains(signingKey);
+            }
             case Operation.Join join -> read(account).isIn(join.space());
             case Operation.Leave leave -> !read(account).isIn(leave.space());
             case Operation.Invite invite -> read(invite.member()).isIn(invite.space());
-            case Operation.Expel expel -> !expel.bans() && !read(expel.member()).isIn(expel.space());
+            case Operation.Expel expel ->
+                !expel.bans()
+                        && !read(expel.member()).isIn(expel.space())
+                        && session.find(new Query.OfSpace(expel.space()), "space " + expel.space())
+                                .listingOf(expel.member())
+                                .isEmpty();
             case Operation.SetRole set -> read(set.member()).roleIn(set.space()).equals(Optional.of(set.role()));
-            // Their proposal has closed since.
-            case Operation.Approve _, Operation.WithdrawApproval _ ->
-                session.governance().seatOperatedBy(account).isPresent();
             default -> false;
         };
     }

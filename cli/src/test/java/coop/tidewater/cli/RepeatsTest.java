@@ -184,6 +184,35 @@ class RepeatsTest {
     }
 
     @Test
+    void norIfAnApprovalThatWasWithdrawnHasBeenGivenAgain() {
+        network.succeeds("roster issue bob 5000 --as operator0");
+        network.succeeds("roster approve 0 --as operator1");
+        losingItsAnswer("roster withdraw 0 --as operator1");
+        network.succeeds("roster approve 0 --as operator1");
+        network.succeeds("roster approve 0 --as operator2");
+
+        assertThat(network.fails("roster withdraw 0 --as operator1")).contains("NOT done");
+    }
+
+    @Test
+    void aRotationThatIsRepeatedSucceedsOnlyWithTheOldKeyGone() throws IOException {
+        network.succeeds("key new spare");
+        losingItsAnswer("key rotate spare --as alice");
+        sendByHand();
+        network.succeeds("key link spare alice");
+        network.succeeds("key rotate alice --as spare");
+
+        network.succeeds("key rotate spare --as alice");
+        network.fails("pay bob 1 --as alice");
+
+        network.succeeds("key new phone");
+        losingItsAnswer("key rotate phone --as spare");
+        network.skipToNextMonth();
+        network.succeeds("key rotate phone --as spare");
+        network.succeeds("pay bob 1 --as phone");
+    }
+
+    @Test
     void aCollectionAsksAtItsEndWhatIsDue() {
         network.succeeds("mandate monthly Rent bob 300 --as alice");
         var isFirst = new AtomicBoolean(true);
