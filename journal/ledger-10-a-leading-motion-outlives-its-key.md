@@ -15,5 +15,5 @@ Officers' motions do not wait, but the vote of a key that was about to be remove
 **Test.** `FormerTrusteesTest`: `evenWithoutWithdrawing`, which is the first case, `orWhoseOwnRecoveryHasOnlyBegun` and `anOfficersKeyThatIsAboutToBeRemovedCarriesNothing` failed before. The models of `RandomAccessTest` and `lab/outside` follow
 the rule, and the long run of the first checks that it reaches it.
 
-**Cost.** A format: flag 8 and a list in an account's record. A guardian backs motions on at most 32 accounts at once; halts are not limited. The list, of up to about 130 bytes, is charged to no budget, since a recovery must work with all memory spent.
+**Cost.** A format: flag 8 and a list in an account's record. A guardian backs motions on at most 32 accounts at once (for each key, since ledger-14); halts are not limited. The list, of up to about 130 bytes, is charged to no budget, since a recovery must work with all memory spent.
 A guardian's vote reads those accounts, and so does the loss of a key. An honest guardian who changes keys stops a recovery that needed their vote.

@@ -31,7 +31,9 @@ public record Account(
         Optional<Access> extended,
         List<Long> wards)
         implements StateRecord {
-    public static final int MAX_WARDS = 32;
+    public static final int MAX_WARDS_OF_KEY = 32;
+    /** A share for each key, and one for all that have left. */
+    public static final int MAX_WARDS = (Access.MAX_KEYS + 1) * MAX_WARDS_OF_KEY;
 
     private static final int STEWARD = 1;
     private static final int FROZEN = 2;
