@@ -21,3 +21,20 @@ test("an invitation whose answer was lost is shown when it is made again", async
 
   expect(advice).toContain(`account ${accountName(opened)}.`);
 });
+
+test("and so is one that the steward has left without pressing Done", async ({ browser, network }) => {
+  const steward = await Person.arrive(browser, network, { key: "steward" });
+  const invite = async () => {
+    await steward.submit({ "A new member's name": "Emil" }, "Make their link");
+    return steward.page.getByText("Whoever opens this link first").innerText();
+  };
+  const first = await invite();
+
+  await steward.page.getByRole("link", { name: "Spaces", exact: true }).click();
+  await expect(steward.page.getByText("Whoever opens this link first")).toBeHidden();
+  await steward.page.goBack();
+  expect(await invite()).toBe(first);
+
+  await steward.press("Done");
+  expect(await invite()).not.toBe(first);
+});

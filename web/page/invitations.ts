@@ -15,7 +15,7 @@ import {
 import type { Connection } from "./connection.ts";
 import { Shelf } from "./shelf.ts";
 
-/** An invitation is kept from before its account is opened until its link is shown, so making it again shows that link. */
+/** An invitation is kept from before its account is opened until the steward is done with its link, so making it again shows that link. */
 export class Invitations {
   constructor(
     private readonly connection: Connection,
@@ -23,7 +23,7 @@ export class Invitations {
     private readonly shelf: Shelf,
   ) {}
 
-  async make(name: string, show: (link: LinkOf<"join">) => void): Promise<void> {
+  async make(name: string): Promise<{ link: LinkOf<"join">; forget: () => Promise<void> }> {
     await Shelf.recover();
     const stored = this.shelf.get(name);
     const kept =
@@ -35,10 +35,10 @@ export class Invitations {
     const receipt = await this.#receiptOf(draft);
     const isOpened = receipt?.inclusion.outcome.created !== undefined;
     if (!isOpened) await this.shelf.discardIf(name, kept);
-    if (!isOpened && stored) return this.make(name, show);
+    if (!isOpened && stored) return this.make(name);
     if (!receipt) throw new Error("It lapsed, and no account was opened. It is safe to do it again.");
-    show(await invitationOf(this.steward, draft, receipt, this.connection.nodes));
-    await this.shelf.discardIf(name, kept);
+    const link = await invitationOf(this.steward, draft, receipt, this.connection.nodes);
+    return { link, forget: () => this.shelf.discardIf(name, kept) };
   }
 
   /** None if it is proved that the action never takes a position. */

@@ -8,15 +8,15 @@ type Fields = (name: string) => string;
 
 export function Steward({ session }: { session: Session }) {
   const { member, contacts } = session;
-  const made = useSignal<{ link: Link; advice: string } | undefined>(undefined);
-  const invite = (field: Fields) => {
+  const made = useSignal<{ link: Link; advice: string; forget?: () => Promise<void> } | undefined>(undefined);
+  const invite = async (field: Fields) => {
     const name = field("name");
-    return session.invitations.make(name, (link) => {
-      made.value = {
-        link,
-        advice: `Whoever opens this link first gets account ${accountName(link.account)}. Give it to ${name} alone. It is not shown again.`,
-      };
-    });
+    const { link, forget } = await session.invitations.make(name);
+    made.value = {
+      link,
+      forget,
+      advice: `Whoever opens this link first gets account ${accountName(link.account)}. Give it to ${name} alone. Until you press Done, that name shows this same link.`,
+    };
   };
   const attest = async (field: Fields) => {
     const account = parseAccountName(field("account"));
@@ -34,7 +34,8 @@ export function Steward({ session }: { session: Session }) {
           <Form
             button="Done"
             quiet
-            onSubmit={() => {
+            onSubmit={async () => {
+              await made.value?.forget?.();
               made.value = undefined;
             }}
           />
