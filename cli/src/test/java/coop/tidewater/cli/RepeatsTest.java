@@ -318,18 +318,29 @@ class RepeatsTest {
 
     @Test
     void anInvitationWhoseAnswerWasLostIsNotLost() {
+        isShownByItsRepeat("steward", () -> {});
+    }
+
+    @Test
+    void norIsItAfterAChangeOfKey() {
+        isShownByItsRepeat("phone", () -> {
+            network.succeeds("key new phone");
+            network.succeeds("key rotate phone --as steward");
+        });
+    }
+
+    private void isShownByItsRepeat(String key, Runnable meanwhile) {
         assertThat(withoutItsReceipt("link invite Dana --as steward").exitCode())
                 .isEqualTo(1);
         String opened = "gets account " + AccountName.of(newestAccount());
 
         assertThat(network.succeeds("link invite Emil --as steward")).doesNotContain(opened);
-        network.succeeds("key new phone");
-        network.succeeds("key rotate phone --as steward");
-        String said = network.succeeds("link invite Dana --as phone");
+        meanwhile.run();
+        String said = network.succeeds("link invite Dana --as " + key);
         assertThat(said).contains(opened);
         new Terminal(network.folder)
                 .succeeds("dana", "link join " + said.lines().toList().getLast() + " dana");
-        assertThat(network.succeeds("link invite Dana --as phone")).doesNotContain(opened);
+        assertThat(network.succeeds("link invite Dana --as " + key)).doesNotContain(opened);
         assertThat(network.wallet().path().resolve("invitations")).isEmptyDirectory();
     }
 
