@@ -11,5 +11,6 @@ Found by a tester, in the fix of clients-70, on real nodes. Twins: clients-70, c
 A removal from a space also lifts a ban, so its read now covers that (found by reading; it has no test).
 
 **Test.** `RepeatsTest.norIfAnApprovalThatWasWithdrawnHasBeenGivenAgain` and `aRotationThatIsRepeatedSucceedsOnlyWithTheOldKeyGone`, which are the tester's cases. Both failed before the fix.
+The tester's script holds on four real nodes now.
 
 **Cost.** The repeat of an approval or a withdrawal exits with 1 if the proposal has closed, even when the first did what was asked.

@@ -10,5 +10,6 @@ Found by a tester, in the fix of ledger-10, on real nodes. Twins: ledger-13.
 Rejected: letting any key withdraw, since the thief could withdraw the guardian's vote; and forgetting keys that have left, since they can be added again.
 
 **Test.** `FormerTrusteesTest.aGuardiansOtherKeyCannotTakeTheirPlaces` failed before. `andWhatKeysThatHaveLeftHaveTakenCanBeWithdrawn` holds the bound on the whole list.
+The tester's script holds on four real nodes now.
 
 **Cost.** A format: the list has up to 288 accounts, not 32. That is about 1.2 KB in the record, and more in the heap, still charged to no budget. A guardian's vote reads them all.
