@@ -200,7 +200,13 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 One entry for each, by its id. Those that are still open are in the README's [known issues](../README.md#known-issues).
 
-- [archive-1](archive-1-lines-after-a-vote-and-new-disks.md) A first archive that comes after a vote to release and new disks stops, and those statements are lost. Open
+- [archive-1](archive-1-lines-after-a-vote-and-new-disks.md) A first archive that came after a vote to release and new disks stopped, and those statements were lost
+- [archive-2](archive-2-a-node-that-was-away.md) What only an absent node had of an archive's gap waited for a slow round
+- [archive-3](archive-3-an-audit-without-lines.md) `audit` passed an archive that had lost its lines, and a flipped bit in `genesis` kept one from starting
+- [archive-4](archive-4-a-wasteful-archive.md) One lying archive spent a node's whole ration for archives
+- [archive-5](archive-5-a-seed-from-before-an-erasure.md) One erasure made a seed useless for that page
+- [archive-6](archive-6-an-audit-across-a-change-of-roster.md) `audit` failed a sound archive that had rewritten a page after a change of roster
+- [archive-7](archive-7-attesting-past-holes.md) An archive that was put back from a copy attested past its holes
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one
@@ -246,11 +252,27 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients-57](clients-57-link-that-leads-nowhere.md) Half a file was left behind a symbolic link
 - [clients-58](clients-58-json-old-key-and-position.md) The JSON API showed a replaced key, and ignored a statement's `min_position`
 - [clients-59](clients-59-page-says-more-than-its-lines.md) The page said more of payments than their lines showed
-- [clients-60](clients-60-the-pages-invitation.md) The page keeps an invitation's key only in memory
-- [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) A repeat that failed beside one that succeeded advises a repeat that pays again
-- [clients-62](clients-62-again-removes-a-jobs-file.md) `--again` removes the file that a retrying job needs
-- [clients-63](clients-63-a-new-payment-is-taken-for-a-repeat.md) After `send pending/FILE`, an equal payment says "done" and is not made
+- [clients-60](clients-60-the-pages-invitation.md) The page kept an invitation's key only in memory
+- [clients-61](clients-61-a-repeat-that-fails-beside-one-that-succeeds.md) A repeat that failed beside one that succeeded advised a repeat that paid again
+- [clients-62](clients-62-again-removes-a-jobs-file.md) `--again` removed the file that a retrying job needs
+- [clients-63](clients-63-a-new-payment-is-taken-for-a-repeat.md) After `send pending/FILE`, an equal payment said "done" and was not made
 - [clients-64](clients-64-an-enrolment-after-a-change-of-key.md) An enrolment that was repeated with a new key called its own rows not done
+- [clients-65](clients-65-a-vote-lost-twice.md) A vote whose answer was lost twice said "NOT done", though the first was done
+- [clients-66](clients-66-too-low-a-sum.md) "You have been paid" could name too low a sum
+- [clients-67](clients-67-repeats-that-miss-their-action.md) Three repeats missed the action that was done
+- [clients-68](clients-68-a-search-drawn-out.md) One liar held a search for spaces for minutes
+- [clients-69](clients-69-no-lines-without-the-archive.md) While the archive was away, a new device showed no payment at all
+- [clients-70](clients-70-done-and-undone.md) A repeat said "done" of what had been undone since
+- [clients-71](clients-71-all-that-was-due.md) `mandate collect` said that all was paid by an old answer
+- [clients-72](clients-72-an-upgrade-proposed-twice.md) A repeated `roster upgrade` was not equal to the first
+- [clients-73](clients-73-an-old-receipt-for-a-rotation.md) An old receipt passed for a rotation, or a withdrawal, that had been undone
+- [clients-74](clients-74-an-invitation-discarded-unshown.md) The page discarded an invitation that it had not shown
+- [clients-75](clients-75-killed-at-its-very-end.md) A `pay` that is killed after its receipt looks finished, so a retry pays again
+- [clients-90](clients-90-equal-payments-at-once.md) Two equal payments side by side both got a receipt, and one was made
+- [clients-91](clients-91-json-without-a-limit.md) 64 KB from an operator's public address ended a TypeScript program, and froze the page
+- [clients-92](clients-92-rosters-without-end.md) A liar froze the page for seconds at every read, and was not blamed
+- [clients-93](clients-93-a-dripping-feed.md) A node that dripped a feed was never left
+- [clients-94](clients-94-a-refusal-that-went-by-itself.md) The page showed only "Saved" after collecting a rent that was not paid
 - [door-1](door-1-feed-subjects.md) Eight requests for a feed killed a node
 - [door-2](door-2-key-updates.md) TLS key updates stopped a node's links, and filled its heap
 - [door-3](door-3-calls-passed-on.md) One seat's address could take over the links between honest nodes
@@ -267,13 +289,21 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [door-14](door-14-pipelined-refusal.md) A payment that was made was answered "too large, refused"
 - [door-15](door-15-long-numbers.md) JSON could not look up a number of 19 digits
 - [door-16](door-16-outsiders.md) An operator could have every node call an outsider for ever
-- [history-1](history-1-new-disks-have-no-lines.md) Disks that were replaced in turn took every statement off the nodes. Fixed while nothing is released, and otherwise open
-- [history-2](history-2-a-gap-and-then-new-disks.md) An archive with a gap stopped for good if all disks were replaced while it was away. Fixed for new accounts, and open for dormant ones
-- [known-1](known-1-pages-in-31-bits.md) The count of pages ends at 2^31, and the heap grows by 400 MB a year
+- [door-20](door-20-strangers-hold-the-guides-places.md) Four strangers could keep a lost node from every guide
+- [history-1](history-1-new-disks-have-no-lines.md) Disks that were replaced in turn took every statement off the nodes
+- [history-2](history-2-a-gap-and-then-new-disks.md) An archive with a gap stopped for good if all disks were replaced while it was away
+- [history-3](history-3-a-snapshot-hid-released-posts.md) A snapshot hid the released volumes of posts that a node still had
+- [history-4](history-4-a-read-overtaken-by-a-snapshot.md) A read that a snapshot overtook was taken for damage
+- [history-5](history-5-three-repairs-for-life.md) After three repairs in a row a node never mended itself again
+- [history-6](history-6-a-lost-log.md) A node that had lost one of its ledger's logs said `serving` without the blocks that were in it
+- [history-7](history-7-a-founding-copy-cut-short.md) A copy of `founded/` that lacked a file made the node exit
+- [history-8](history-8-a-lower-limit-on-a-full-disk.md) On a full disk, a lower `history` freed nothing
+- [history-9](history-9-an-audit-and-a-damaged-founding-state.md) `audit` failed a node that had mended itself, if the damaged file came from the founding state
+- [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grows by 400 MB a year. The first is fixed
 - [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open
-- [known-4](known-4-the-long-run.md) `long-run.json` gave up 551,000 actions at full size
-- [known-5](known-5-seeds-that-fail-p6.md) Random seeds fail P6 now and then. Open
+- [known-4](known-4-the-long-run.md) A member whose copies were all repeats was never served in an overload
+- [known-5](known-5-seeds-that-fail-p6.md) Random seeds failed P6 now and then
 - [ledger-1](ledger-1-locked-guardians.md) One guardian's key locked two accounts for good
 - [ledger-2](ledger-2-two-officers.md) A treasury with two officers lost its credits with one phone
 - [ledger-3](ledger-3-many-posts.md) Every node ran out of memory at 2^30 pages of posts
@@ -283,12 +313,21 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [ledger-7](ledger-7-account-memory.md) No vote helped a treasury after 2,882 runs
 - [ledger-8](ledger-8-crowded-out-rent.md) Rent by mandate had no reserve
 - [ledger-9](ledger-9-failed-batches.md) A failed batch was charged 86 times its size
-- [ledger-10](ledger-10-a-leading-motion-outlives-its-key.md) A recovery that already leads goes through, though a guardian has replaced the key that voted
+- [ledger-10](ledger-10-a-leading-motion-outlives-its-key.md) A recovery that already led went through, though a guardian had replaced the key that voted
+- [ledger-11](ledger-11-a-halt-over-budget.md) An officer with a vote open could not halt a treasury whose memory was spent
+- [ledger-12](ledger-12-a-late-guardian-locks.md) A guardian who voted for a recovery that was over locked the account
+- [ledger-13](ledger-13-a-delay-that-never-started-again.md) A delay that was stopped did not start again when the key was kept after all
+- [ledger-14](ledger-14-one-key-filled-the-list-of-wards.md) A stolen key filled a guardian's list of wards, and no other key could empty it
+- [ledger-15](ledger-15-a-recovery-that-is-put-off.md) A thief with a guardian's other key can put a recovery off again and again
 - [load-1](load-1-live-connections-dropped.md) In an overload the library cut connections that were answering
 - [load-2](load-2-recruits-take-the-door.md) One steward with 64 prefixes took the door from every proxy
 - [load-3](load-3-repeats-shut-out.md) One co-op's flood shut out members whose first node was down
 - [load-4](load-4-verdict.md) The runner said "every promise kept" when nobody was served
 - [load-5](load-5-partitions-leak.md) The runner's partitions healed by themselves
+- [load-10](load-10-the-runner-collapsed.md) In an overload the runner collapsed, and the nodes stood idle
+- [load-11](load-11-archives-went-unchecked.md) The runner did not look at its archives
+- [load-12](load-12-a-dawdler-holds-an-archive-back.md) A node that dawdled could hold an archive back for good
+- [load-13](load-13-a-return-into-an-overload.md) A node that returns into an overload does not catch up until it ends
 - [operate-1](operate-1-emptied-nodes-as-witnesses.md) Nodes on empty disks took each other's word, and the network went on from an old block
 - [operate-2](operate-2-a-lying-planner.md) A lying planner had honest operators sign receipts away
 - [operate-3](operate-3-a-replayed-offer.md) An offer from an earlier occasion passed for a node's last word
@@ -310,6 +349,14 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate-19](operate-19-seventeenth-proposal.md) An operator's 17th proposal closed its oldest, and nobody was told
 - [operate-20](operate-20-a-backup-of-retired-keys.md) A rescue with retired keys said "Signed", and the others had given up their epoch
 - [operate-21](operate-21-a-new-operators-key.md) `coop init --new-node-key` silently made a new operator's key
+- [operate-22](operate-22-the-doctor-and-tls.md) With TLS, `doctor` never saw its own node, and passed one that had halted
+- [operate-23](operate-23-a-founding-copy-cut-short.md) A copy of `founded/` that lacked a file made the node exit
+- [operate-24](operate-24-a-halt-forgotten.md) A node that had broken an invariant started again once its disk had filled and emptied
+- [operate-25](operate-25-two-states-in-the-heap.md) A node that started again in its process held two states at once
+- [operate-26](operate-26-one-operators-key-for-two-seats.md) A seat could be given another seat's operator's key
+- [operate-27](operate-27-a-former-id.md) A proposal to seat a node under a former id did not say whose members it would get
+- [operate-28](operate-28-a-rescue-as-root.md) `rescue` and `audit`, run as root, wrote in a service's data folder
+- [operate-29](operate-29-texts-of-posts-to-come.md) A copy of the founding state could bring texts for posts that were still to come
 - [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
 - [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
 - [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
@@ -318,13 +365,27 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-6](order-6-sponsored-forks-fill-the-heap.md) In a stall, sponsored forks filled the heap in four minutes. The crash is fixed; a stall in large rosters is open
 - [order-7](order-7-a-lost-disk-at-a-change-of-epoch.md) A node that lost its disk just after a change of epoch signed a slot twice
 - [order-8](order-8-a-pledge-after-a-restart.md) One liar and one restart of an honest node stopped the network for good
+- [order-9](order-9-a-restart-backs-junk.md) A node that restarted backed junk, and gave the liars their room again
+- [order-10](order-10-a-withheld-bottom.md) A chain whose lowest event came last was admitted beyond its creator's room
+- [order-11](order-11-a-side-branch-starves-a-node.md) One liar's side branch keeps a node off its peers' tips. Open
+- [order-12](order-12-a-hoard-behind-a-thin-uplink.md) Behind thin uplinks a hoard stopped the rounds for minutes
+- [order-13](order-13-a-forker-finds-no-forwardee.md) A node that had forked could not hand on its members' actions
+- [order-14](order-14-a-busy-node-is-taken-for-costly.md) Under an overload at one node, its peers took it for a liar
 - [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
 - [promises-5](promises-5-answers-from-the-past.md) Emptied nodes said `serving`, and answered from the past
 - [promises-7](promises-7-far-archive.md) With an archive 30 ms away, no action of the last hours was found by its number
 - [promises-8](promises-8-neither-receipt-nor-proof.md) While no archive answered, a resubmitted action got neither its receipt nor a proof
 - [rescue-1](rescue-1-a-hoarder-takes-a-sponsors-place.md) A hoarder counted among its own sponsors, and kept a needed node from following
 - [rescue-2](rescue-2-a-planner-chooses-the-roster.md) A lying planner chose which roster had to endorse
-- [rescue-3](rescue-3-going-without-a-signer.md) Going without a node that has signed can split a rescue's signatures; open
+- [rescue-3](rescue-3-going-without-a-signer.md) Going without a node that had signed could split a rescue's signatures
+- [rescue-4](rescue-4-a-change-of-roster-in-the-last-blocks.md) All signed a restart that could never be certified, if the last blocks replaced a key
+- [rescue-5](rescue-5-events-after-a-restart.md) Late events of an epoch that a restart had ended broke the next rescue
+- [rescue-6](rescue-6-new-too-early.md) An emptied node counted as new in the next epoch as soon as it had signed a restart
+- [rescue-7](rescue-7-an-emptied-node-as-its-own-witness.md) An emptied node counted itself among those who knew how far the network had come
+- [rescue-8](rescue-8-told-and-forgotten.md) A node that was told that its disk was old forgot that when the epoch ended
+- [rescue-9](rescue-9-a-node-that-missed-the-rescue.md) A node that missed a rescue, and whose log decided more than it saved, halted for good
+- [rescue-10](rescue-10-a-planner-leaves-out-a-text.md) A lying planner could still have a rescue throw away the text of a post
+- [rescue-11](rescue-11-the-leads-on-operating.md) The leads on restoring, rescue and the operator's tools, and what came of each
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history
@@ -343,7 +404,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [storage-17](storage-17-audit-after-a-vote.md) `commons audit` failed every honest archive that came after a vote to release
 - [storage-18](storage-18-damaged-lines.md) One damaged volume of lines took all later statements off an archive
 - [storage-20](storage-20-lost-snapshot.md) A node waited for ever for a snapshot that its peers had lost
-- [storage-21](storage-21-erased-texts-stay.md) An erased text stayed in evidence, in the founding state, and in folders that were set aside. Partly open
+- [storage-21](storage-21-erased-texts-stay.md) An erased text stayed in evidence, in the founding state, and in folders that were set aside
 - [storage-22](storage-22-unread-progress.md) One failed read of `progress` sent an archive back to the genesis
 - [storage-23](storage-23-statements-after-a-gap.md) After a vote to release, most members got no statement of the next period
-- [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts holds up all other answers on its connection
+- [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts held up all other answers on its connection
