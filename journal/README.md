@@ -357,6 +357,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate-27](operate-27-a-former-id.md) A proposal to seat a node under a former id did not say whose members it would get
 - [operate-28](operate-28-a-rescue-as-root.md) `rescue` and `audit`, run as root, wrote in a service's data folder
 - [operate-29](operate-29-texts-of-posts-to-come.md) A copy of the founding state could bring texts for posts that were still to come
+- [operate-31](operate-31-root-makes-the-data-folder.md) `rescue`, run as root for a service that had lost its disk, locked the node out
 - [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
 - [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
 - [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
@@ -386,6 +387,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-9](rescue-9-a-node-that-missed-the-rescue.md) A node that missed a rescue, and whose log decided more than it saved, halted for good
 - [rescue-10](rescue-10-a-planner-leaves-out-a-text.md) A lying planner could still have a rescue throw away the text of a post
 - [rescue-11](rescue-11-the-leads-on-operating.md) The leads on restoring, rescue and the operator's tools, and what came of each
+- [rescue-12](rescue-12-emptied-behind-a-router.md) An emptied node that lacks one link does not come back. Open
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

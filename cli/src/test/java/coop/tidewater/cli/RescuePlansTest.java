@@ -460,6 +460,17 @@ class RescuePlansTest {
         assertThat(terminal.fails("net", "audit " + node(BEST).configFile())).contains("belongs to the user");
     }
 
+    @Test
+    void norADataFolderOfItsOwnWhereTheServiceHasLostIts() throws IOException {
+        assumeTrue(Files.getAttribute(folder, "unix:uid").equals(0), "only root can give a folder away");
+        Folders.delete(node(EMPTIED).data());
+        Files.setAttribute(node(EMPTIED).path(), "unix:uid", 1234);
+        Files.setAttribute(node(EMPTIED).keyFile(), "unix:uid", 1234);
+
+        assertThat(fails("offer", EMPTIED)).contains("belongs to the user");
+        assertThat(node(EMPTIED).data()).doesNotExist();
+    }
+
     private boolean takesItsDiskForOriginal(int id) throws IOException {
         Hash network = NodeConfig.read(node(id).configFile()).readGenesis().hash();
         try (DataFolder data = DataFolder.open(node(id).data(), network, id)) {

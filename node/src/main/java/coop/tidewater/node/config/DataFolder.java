@@ -66,11 +66,14 @@ public final class DataFolder implements Closeable {
 
     /** For a command that writes in a node's folder. Root could, but the node's own user could not change what it leaves. */
     public static void requireOwnedByThisUser(Path folder) throws IOException {
-        if (Files.exists(folder)
-                && "root".equals(System.getProperty("user.name"))
-                && !Files.getAttribute(folder, "unix:uid").equals(0)) {
-            String owner = Files.getOwner(folder).getName();
-            throw new SetupException("the data folder " + folder + " belongs to the user " + owner
+        Path nearest = folder.toAbsolutePath();
+        while (!Files.exists(nearest)) {
+            nearest = nearest.resolve("..").normalize();
+        }
+        if ("root".equals(System.getProperty("user.name"))
+                && !Files.getAttribute(nearest, "unix:uid").equals(0)) {
+            String owner = Files.getOwner(nearest).getName();
+            throw new SetupException("the folder " + nearest + " belongs to the user " + owner
                     + ". Run this as that user: sudo -u " + owner + " ...");
         }
     }

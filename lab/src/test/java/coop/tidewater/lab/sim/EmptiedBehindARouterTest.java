@@ -1,0 +1,52 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.replica.host.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All nodes are up and honest. Node 1 takes no calls, and loses its disk. */
+class EmptiedBehindARouterTest {
+    private static final int EMPTIED = 1;
+
+    @Test
+    void itComesBack() {
+        assertThat(isBack(5, List.of(EMPTIED))).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "rescue-12: it needs the answers of all four others, and has no link with one",
+            withExceptions = AssertionError.class)
+    void alsoIfAnotherTakesNoCalls() {
+        assertThat(isBack(5, List.of(EMPTIED, 2))).isTrue();
+    }
+
+    private static boolean isBack(int nodes, List<Integer> behindRouters) {
+        var seen = new ArrayList<Progress>();
+        new Script(nodes)
+                .during(0.001, 30, new SimFault.DialOutOnly(behindRouters))
+                .during(3, 4, new SimFault.LostDisk(List.of(EMPTIED), SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                .during(28, 29, new Glance(seen))
+                .run(30);
+        return seen.getLast().isBack();
+    }
+
+    private record Glance(List<Progress> seen) implements SimFault {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {}
+
+        @Override
+        public void end(World world) {
+            seen.add(world.machines().get(EMPTIED).progress().orElseThrow());
+        }
+    }
+}
