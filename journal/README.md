@@ -299,6 +299,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [history-7](history-7-a-founding-copy-cut-short.md) A copy of `founded/` that lacked a file made the node exit
 - [history-8](history-8-a-lower-limit-on-a-full-disk.md) On a full disk, a lower `history` freed nothing
 - [history-9](history-9-an-audit-and-a-damaged-founding-state.md) `audit` failed a node that had mended itself, if the damaged file came from the founding state
+- [history-10](history-10-liars-save-up-their-turns.md) Liars that began late could keep a returning node from its chains
 - [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grows by 400 MB a year. The first is fixed
 - [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open

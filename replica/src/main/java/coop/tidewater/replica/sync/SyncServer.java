@@ -34,6 +34,9 @@ public final class SyncServer {
         final Lane lane;
         long beganMillis;
 
+        /** The most that a peer had cost when its turn came. Nobody saves up by not asking: its count goes on from here. */
+        long levelMillis;
+
         @Nullable
         Reading reading;
 
@@ -127,7 +130,8 @@ public final class SyncServer {
                 .orElseThrow();
         line.reading = null;
         if (line.lane == Lane.CHAINS) {
-            line.spentMillis.merge(peer, clock.nowMillis() - line.beganMillis, Long::sum);
+            line.levelMillis = Math.max(line.levelMillis, line.spentMillis.getOrDefault(peer, 0L));
+            line.spentMillis.put(peer, line.levelMillis + clock.nowMillis() - line.beganMillis);
         }
         if (laneOf(read.request) == Lane.PAGES) {
             pageMillis.put(peer, clock.nowMillis());

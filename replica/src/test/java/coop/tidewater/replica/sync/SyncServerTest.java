@@ -77,6 +77,35 @@ class SyncServerTest {
         assertThat(served.getLast()).isEqualTo(honest);
     }
 
+    /** It has had a minute of answers while nobody else asked, as a node that comes back does. Only then do the liars begin. */
+    @Test
+    void norOneThatHasAlreadyHadManyAnswers() {
+        var served = new ArrayList<Integer>();
+        var requests = new ArrayList<Message.Request>();
+        var slow = (Effects) Proxy.newProxyInstance(
+                Effects.class.getClassLoader(),
+                new Class<?>[] {Effects.class},
+                (_, _, arguments) ->
+                        served.add((Integer) arguments[0]) && requests.add((Message.Request) arguments[1]));
+        var donor = new SyncServer(slow, node.sendQueue, node);
+        int honest = 0;
+        int liars = 10;
+        int alone = 60;
+        for (int turn = 0; turn < 1_000; turn++) {
+            var request = new Message.AskChains(turn + 1, turn + 1);
+            IntStream.rangeClosed(honest, turn < alone ? honest : liars).forEach(peer -> donor.receive(peer, request));
+            donor.tick();
+            node.pass(1_000);
+            donor.served(served.getLast(), Message.Slice.of(requests.getLast(), new byte[0]));
+            // The answer leaves.
+            node.sendQueue.disconnected(served.getLast());
+        }
+
+        assertThat(served.subList(alone, served.size()).indexOf(honest))
+                .as("seconds until its next answer")
+                .isBetween(0, 2 * liars);
+    }
+
     private void ask(int... heights) {
         for (int height : heights) {
             server.receive(PEER, new Message.AskBlock(height, true));
