@@ -373,6 +373,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-12](order-12-a-hoard-behind-a-thin-uplink.md) Behind thin uplinks a hoard stopped the rounds for minutes
 - [order-13](order-13-a-forker-finds-no-forwardee.md) A node that had forked could not hand on its members' actions
 - [order-14](order-14-a-busy-node-is-taken-for-costly.md) Under an overload at one node, its peers took it for a liar
+- [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk makes the median wait nine times as long. Open
 - [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
 - [promises-5](promises-5-answers-from-the-past.md) Emptied nodes said `serving`, and answered from the past
 - [promises-7](promises-7-far-archive.md) With an archive 30 ms away, no action of the last hours was found by its number

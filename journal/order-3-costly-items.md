@@ -23,7 +23,7 @@ only 4,096 of them a second. Shunning a convicted forger would not have done: go
 A second liar could still build on the first, and the median among seven was then 7 s. So a costly creator's further items need a sponsor, who loses standing by that. `alsoIfASecondLiarBuildsOnTheFirst` failed before, and now has 0.55 s.
 
 **The script again,** before that last step. In all four modes every payment had its receipt, in 2 to 6 s with the command's own start, on a very busy machine. But its liar shuts itself out with its first event that is dropped. One that begins a new chain in each round
-stopped all receipts before the fix, with bad signatures; with the fix it delayed none, with those or with one payment repeated.
+stopped all receipts before the fix, with bad signatures; with the fix it delayed none, with those or with one payment repeated. That was at a light load: at the peak, well signed junk still does ([order-15](order-15-well-signed-junk.md)).
 
 **Cost.** A rule of validity between peers, which no honest event breaks. A node's own events carry no payload once 50 to 100 of them are uncertified. The scenarios keep their limits, the overloads among them.
 A forger whose events are that heavy is no longer ordered, and so not convicted. An honest node that carries far more than can be checked is passed over until it is, and forwards meanwhile.

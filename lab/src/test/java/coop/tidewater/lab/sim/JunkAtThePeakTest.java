@@ -1,0 +1,69 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
+import coop.tidewater.replica.wire.Message;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One liar of four fills three events a round with one well signed payment. If they are empty, the median wait is 0.8 s. */
+class JunkAtThePeakTest {
+    private static final int LIAR = 3;
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(
+            value = "order-15: well signed junk is checked and ordered like honest actions",
+            withExceptions = AssertionError.class)
+    void receiptsGoOnMeanwhile() {
+        Result result = new Script(4)
+                .atThePeak()
+                .withoutSuspension()
+                .during(3, 19, new SimFault.Lie(List.of(LIAR), Repeater::new))
+                .run(19);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.waits().millisAt(50)).isLessThan(2_000);
+    }
+
+    private record Repeater(Insider self, Payload junk) implements Middleman {
+        Repeater(Insider self) {
+            Item item = StandInSigner.sign(self.network(), 0, 0, new Operation.Transfer(1, 1))
+                    .toItem();
+            this(self, Payload.of(Collections.nCopies(EventLimits.maxPayloadBytes(4) / item.encodedBytes(), item)));
+        }
+
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {}
+
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            if (self.clock().nowMillis() > 4_000
+                    && peer == 0
+                    && message instanceof CompactEvent first
+                    && first.ref().creator() == 0
+                    && first.ref().index() == 0) {
+                EventRef top = first.ref();
+                for (int index = 0; index < 3; index++) {
+                    Event event = self.sign(new Slot(LIAR, top.round(), index), List.of(top), 0, junk);
+                    IntStream.range(0, LIAR).forEach(honest -> self.send(honest, CompactEvent.whole(event)));
+                    top = event.ref();
+                }
+            }
+        }
+    }
+}
