@@ -32,7 +32,7 @@ public final class Manifest {
                 state.certifiedSummary(),
                 hot -> hot == HotTable.PAGE_ROOTS
                         ? state.posts().volumeRoots()
-                        : state.certifiedTree(hot.table).subtreeRoots(HotTable.PIECE_LEVEL));
+                        : state.certifiedRoots(hot.table, HotTable.PIECE_LEVEL));
     }
 
     public StateSummary summary() {

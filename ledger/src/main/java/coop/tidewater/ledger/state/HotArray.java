@@ -1,10 +1,10 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
-import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.ledger.tree.TrailingTree;
 import coop.tidewater.protocol.proof.StateProof;
@@ -230,8 +230,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return changes;
     }
 
-    DenseTree certifiedTree() {
-        return tree.certified();
+    List<Hash> certifiedRoots(int level) {
+        return tree.certified().subtreeRoots(level);
     }
 
     StateSummary.Extent certifiedExtent() {

@@ -18,7 +18,6 @@ import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -38,6 +36,8 @@ import java.util.stream.LongStream;
  */
 public final class PostArray implements Records.Posts {
     static final int VOLUME_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
+
+    private static final int GROUP_LEVEL = VOLUME_LEVEL + DroppedVolumes.GROUP_LEVEL;
 
     /** @param bodiless the posts that came without their bodies */
     private record Changes(Run pages, Run pageRoots, Run bodies, long[] bodiless, Run erasures) {}
@@ -54,18 +54,16 @@ public final class PostArray implements Records.Posts {
     private long sealedCount;
     private long firstKeptPage;
 
-    /** It is replaced and never changed, so that every snapshot's manifest can share it. */
-    private List<Hash> droppedVolumeRoots;
+    private DroppedVolumes dropped = DroppedVolumes.NONE;
 
     PostArray(Store store, WriteBehind disk, long count) {
         this.disk = disk;
         this.count = count;
         this.sealedCount = count;
-        var volumes = new ArrayList<Run>(List.of(new Run.Builder(Table.VOLUME_ROOTS).build()));
-        store.scan(Table.VOLUME_ROOTS, volumes::add);
-        Run volumeRoots = requireDense(Run.joining(volumes), 0);
-        pageTree.beginWith(VOLUME_LEVEL, Nodes.of(volumeRoots));
-        this.droppedVolumeRoots = certifiedTree().subtreeRoots(VOLUME_LEVEL);
+        store.scan(Table.VOLUME_ROOTS, roots -> {
+            pageTree.extendBy(VOLUME_LEVEL, Nodes.of(requireDense(roots, dropped.size())));
+            drop(certifiedTree().subtreeRoots(VOLUME_LEVEL, dropped.size()));
+        });
         long firstRoot = certifiedTree().size();
         store.scan(
                 Table.POST_PAGE_ROOTS,
@@ -103,7 +101,9 @@ public final class PostArray implements Records.Posts {
 
     @Override
     public Hash subtreeRoot(int levels, long index) {
-        return pageTree.applied().node(levels - Post.PAGE_LEVELS, index);
+        return levels == Post.VOLUME_LEVELS && index < dropped.size()
+                ? dropped.root(index)
+                : pageTree.applied().node(levels - Post.PAGE_LEVELS, index);
     }
 
     @Override
@@ -207,17 +207,17 @@ public final class PostArray implements Records.Posts {
 
     /** The last may be of a volume that is not full. */
     public List<Hash> volumeRoots() {
-        List<Hash> dropped = droppedVolumeRoots;
-        List<Hash> kept = certifiedTree().subtreeRoots(VOLUME_LEVEL, dropped.size());
+        DroppedVolumes older = dropped;
+        List<Hash> kept = certifiedTree().subtreeRoots(VOLUME_LEVEL, older.size());
         return new AbstractList<>() {
             @Override
             public Hash get(int volume) {
-                return volume < dropped.size() ? dropped.get(volume) : kept.get(volume - dropped.size());
+                return volume < older.size() ? older.root(volume) : kept.get(volume - older.size());
             }
 
             @Override
             public int size() {
-                return dropped.size() + kept.size();
+                return older.size() + kept.size();
             }
         };
     }
@@ -230,12 +230,10 @@ public final class PostArray implements Records.Posts {
     Batch dropBelow(long page) {
         int volumes = (int) (page / Post.PAGES_PER_VOLUME);
         var roots = new Run.Builder(Table.VOLUME_ROOTS);
-        if (volumes > droppedVolumeRoots.size()) {
-            List<Hash> more = List.copyOf(volumeRoots().subList(0, volumes));
-            IntStream.range(droppedVolumeRoots.size(), volumes)
-                    .forEach(volume -> roots.add(volume, more.get(volume)::encode));
-            droppedVolumeRoots = more;
-            pageTree.forgetInside(VOLUME_LEVEL, volumes);
+        if (volumes > dropped.size()) {
+            List<Hash> more = volumeRoots().subList(dropped.size(), volumes);
+            more.forEach(root -> roots.add((long) dropped.size() + roots.size(), root::encode));
+            drop(more);
         }
         firstKeptPage = page;
         var batch = new Batch();
@@ -244,10 +242,17 @@ public final class PostArray implements Records.Posts {
         return batch;
     }
 
+    private void drop(List<Hash> nextVolumeRoots) {
+        dropped = dropped.with(nextVolumeRoots);
+        pageTree.forgetInside(VOLUME_LEVEL, dropped.size());
+        pageTree.forgetInside(GROUP_LEVEL, dropped.fullGroups());
+    }
+
     /** Takes what memory holds of a certified page and its proof. */
     PageLookup lookUp(long page, Erasures erasures, long releasedPages) {
         DenseTree tree = certifiedTree();
-        int level = page / Post.PAGES_PER_VOLUME < droppedVolumeRoots.size() ? VOLUME_LEVEL : 0;
+        long volume = page / Post.PAGES_PER_VOLUME;
+        int level = volume < dropped.size() ? VOLUME_LEVEL : 0;
         PageLookup.Holding holding;
         if (page < firstKeptPage) {
             holding = PageLookup.Holding.ARCHIVED;
@@ -262,8 +267,10 @@ public final class PostArray implements Records.Posts {
                 page,
                 holding,
                 level > 0,
-                tree.node(level, page >> level),
-                tree.pathFrom(level, page),
+                level > 0 ? dropped.root(volume) : tree.leaf(page),
+                dropped.hasWholeGroupOf(volume)
+                        ? PostReader.joined(dropped.pathInGroup(volume), tree.pathFrom(GROUP_LEVEL, page))
+                        : tree.pathFrom(level, page),
                 Optional.ofNullable(unsavedPages.get(page)),
                 erasures);
     }

@@ -24,10 +24,10 @@ public final class TrailingTree {
         certified.apply(applied.update(leaves));
     }
 
-    /** See {@link DenseTree#beginWith}. */
-    public void beginWith(int level, Nodes roots) {
-        applied.beginWith(level, roots);
-        certified.beginWith(level, roots);
+    /** See {@link DenseTree#extendBy}. */
+    public void extendBy(int level, Nodes roots) {
+        applied.extendBy(level, roots);
+        certified.extendBy(level, roots);
     }
 
     /** See {@link DenseTree#forgetInside}. */
