@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -423,7 +424,10 @@ class SnapshotTest {
             assertThat(deliver(ledger, id)).isEqualTo(Delivery.KEPT);
             assertThat(ledger.take(id, genuine)).isEqualTo(Delivery.SURPLUS);
         }
-        assertThat(fetched).extracting(PieceId::kind).contains(PieceId.Kind.values());
+        // Only an old ledger has pieces of volumes' roots. ManyPostsTest forges those.
+        assertThat(fetched)
+                .extracting(PieceId::kind)
+                .containsAll(EnumSet.complementOf(EnumSet.of(PieceId.Kind.VOLUME_ROOTS)));
     }
 
     @Test

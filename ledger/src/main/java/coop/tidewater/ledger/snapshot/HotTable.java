@@ -22,7 +22,9 @@ enum HotTable {
     NUMBER_PAGES(PieceId.Kind.NUMBER_PAGES, Table.NUMBER_PAGES),
     RUNS(PieceId.Kind.RUNS, Table.RUNS),
     ERASURES(PieceId.Kind.ERASURES, Table.ERASURES),
-    PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS);
+    PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS),
+    /** Only the whole pieces of released volumes. The manifest has the others' roots. */
+    VOLUME_ROOTS(PieceId.Kind.VOLUME_ROOTS, Table.VOLUME_ROOTS);
 
     /** So a piece of the pages' roots is a volume. */
     static final int PIECE_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
@@ -58,6 +60,10 @@ enum HotTable {
                 new StateSummary.Extent(
                         Math.ceilDiv(summary.posts().count(), PostPage.POSTS),
                         summary.posts().root());
+            case VOLUME_ROOTS ->
+                new StateSummary.Extent(
+                        summary.releasedVolumes() - summary.releasedVolumes() % PIECE_RECORDS,
+                        summary.posts().root());
         };
     }
 
@@ -80,10 +86,10 @@ enum HotTable {
         return leaves;
     }
 
-    /** A page's root is its own leaf. A record of any other length gets a leaf that no true page has. */
+    /** A page's or a volume's root is its own leaf. A record of any other length gets a leaf that no true page has. */
     List<Hash> leavesOf(Run records) {
         return IntStream.range(0, records.size())
-                .mapToObj(i -> this != PAGE_ROOTS
+                .mapToObj(i -> this != PAGE_ROOTS && this != VOLUME_ROOTS
                         ? Merkle.leafHash(records.values(), records.start(i), records.length(i))
                         : records.length(i) == Hash.BYTES ? Hash.fromBytes(records.value(i)) : Hash.ZERO)
                 .toList();

@@ -28,7 +28,9 @@ public record PieceId(Kind kind, long number, Hash root, int offset) {
         ERASURES,
         PAGE_ROOTS,
         /** The first posts of a page, with their bodies. Its offset says how many, since posts are only ever appended. */
-        POSTS
+        POSTS,
+        /** The roots of 1,024 released volumes of posts. */
+        VOLUME_ROOTS
     }
 
     public PieceId(Kind kind, long number, Hash root) {

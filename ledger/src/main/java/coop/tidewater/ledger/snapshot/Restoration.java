@@ -109,7 +109,8 @@ public final class Restoration {
         try (Store.View held = store.view()) {
             for (HotTable hot : HotTable.values()) {
                 offered.piecesOf(hot).stream()
-                        .filter(piece -> !onDisk.map(known -> known.names(piece))
+                        .filter(piece -> !onDisk.filter(_ -> hot != HotTable.VOLUME_ROOTS) // It may have kept those volumes whole.
+                                .map(known -> known.names(piece))
                                 .orElseGet(() -> offered.vouchesFor(piece, hot.leaves(held, piece.number(), 0))))
                         .forEach(unsought::add);
                 deleteFrom(held, hot.table, hot.extentIn(offered.summary()).count());
@@ -118,19 +119,16 @@ public final class Restoration {
                     held,
                     Table.MISSING_PAGES,
                     HotTable.PAGE_ROOTS.extentIn(offered.summary()).count());
-            writeVolumeRoots(held, offered.releasedVolumeRoots());
+            writeVolumeRoots(offered.lastReleasedVolumes());
         }
         return true;
     }
 
-    private void writeVolumeRoots(Store.View held, List<Hash> roots) {
+    private void writeVolumeRoots(Run roots) {
         if (place == Place.TABLES) {
-            var run = new Run.Builder(Table.VOLUME_ROOTS);
-            roots.forEach(root -> run.add(run.size(), root::encode));
             var batch = new Batch();
-            batch.add(run.build());
+            batch.add(roots);
             disk.submit(batch);
-            deleteFrom(held, Table.VOLUME_ROOTS, roots.size());
         }
     }
 

@@ -71,6 +71,10 @@ public final class SnapshotStore implements AutoCloseable {
                 snapshot.manifest.names(id)
                         ? Optional.of(Chunk.read(snapshot.view, id).bytes())
                         : Optional.empty();
+            case VOLUME_ROOTS ->
+                snapshot.manifest.names(id)
+                        ? Optional.of(snapshot.manifest.volumesOf(id).bytes())
+                        : Optional.empty();
             case POSTS -> Optional.empty();
         };
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.node.fuzz;
 
+import java.util.EnumSet;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -29,7 +30,8 @@ final class Restorations {
                 .distinct()
                 .sorted()
                 .toList()
-                .equals(List.of(PieceId.Kind.values()))) {
+                // Only an old ledger has pieces of volumes' roots. They are read as those of pages' roots are.
+                .equals(List.copyOf(EnumSet.complementOf(EnumSet.of(PieceId.Kind.VOLUME_ROOTS))))) {
             throw new AssertionError("some kind of piece is not fuzzed");
         }
         return ALL.stream().map(Waiting::genuine);
