@@ -1,5 +1,8 @@
 package coop.tidewater.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import coop.tidewater.ledger.archive.Gaps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -291,6 +294,34 @@ class LineArchiveTest {
         assertHasLinesAfter(afterGap.getFirst().header().firstPosition() - 1);
     }
 
+    /** Between the gaps few accounts have lines, and a table of chains is saved that knows nothing of the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoGapsAreFilledInAnyOrder(boolean isInOrder) {
+        LineArchive archive = open();
+        fill(archive, 16);
+        archive.add(16, blocksAfter(30));
+        archive.add(32, blocksAfter(50));
+        fill(archive, 90);
+        List<Gaps.Stretch> gaps = archive.gaps();
+        chainsAsked.reset();
+
+        (isInOrder ? gaps : gaps.reversed()).forEach(gap -> {
+            archive.fill(gap);
+            audit();
+        });
+        assertThat(chainsAsked.sum() == 0).isEqualTo(isInOrder);
+        chainsAsked.reset();
+        store.names().stream().filter(name -> name.endsWith("/index")).forEach(store::delete);
+        archive.check((_, step) -> step.run());
+
+        assertThat(chainsAsked.sum()).isZero();
+        assertThat(archive.gaps()).isEmpty();
+        fill(open(), BLOCKS);
+        assertHasLinesAfter(0);
+        audit();
+    }
+
     @Test
     void everyVolumeAfterAGapIsWrittenAgainWithoutAskingForAChainAndTheGapCanBeFilled() {
         LineArchive archive = open();
@@ -307,7 +338,7 @@ class LineArchiveTest {
         assertThat(new LineAudit(store).gaps()).hasToString("11 to 30");
         audit();
 
-        archive.fillFirstGap(_ -> true);
+        archive.gaps().forEach(archive::fill);
         fill(open(), BLOCKS);
         assertHasLinesAfter(0);
         assertThat(new LineAudit(store).gaps().isEmpty()).isTrue();

@@ -101,6 +101,14 @@ final class ChainTable {
                 }));
     }
 
+    /** Takes the chain after each group that is newer than the account's. */
+    void takeNewer(SortedGroups volume) {
+        volume.groups().forEachRemaining(group -> {
+            LineChain end = group.page().walk(_ -> {});
+            change(group.account(), row -> end.position() > row.chain.position() ? row.with(end) : row);
+        });
+    }
+
     long size() {
         return (long) parts.size() * ROWS_PER_PART;
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.lines;
 
+import java.util.Objects;
+import java.util.TreeMap;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.Gaps;
@@ -21,7 +23,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,6 +54,12 @@ public final class LineArchive {
      */
     public record Shape(int volumesPerMerge, int linesPerProof) {
         public static final Shape STANDARD = new Shape(32, 4096);
+    }
+
+    /** Tells an account's chain at the end of a gap, if nobody need be asked for it. */
+    private interface KnownChains {
+        /** @param own where the account's lines in the archive have got to */
+        Optional<LineChain> at(Bridges.Key key, LineChain own);
     }
 
     private static final int PART_BYTES = 8 << 20;
@@ -116,7 +123,7 @@ public final class LineArchive {
             gaps.add(gaps.removeLast().withFirstNewAccount(firstAccountOpenedIn(blocks)));
         }
         var volumes = new ArrayList<>(catalogue.volumes());
-        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapBefore(first.height()), Map.of()));
+        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapBefore(first.height()), (_, _) -> Optional.empty()));
         List<LineCatalogue.Volume> retired = mergeNewest(volumes, chains);
         publish(new LineCatalogue(volumes, retired, gaps));
         table = chains;
@@ -147,25 +154,19 @@ public final class LineArchive {
         }
     }
 
-    /**
-     * Writes the lines of the first gap, if the archive now holds those heights. A later gap stays: the chains at its beginning may not be
-     * known.
-     */
-    public void fillFirstGap(Predicate<Gaps.Stretch> isHeld) {
-        catalogue.gaps().stream()
-                .findFirst()
-                .filter(gap ->
-                        !gap.isFilled() && isHeld.test(new Gaps.Stretch(gap.afterHeight() + 1, gap.height() + 1)))
-                .ifPresent(this::fill);
+    /** The heights whose lines it has left out, the oldest first. */
+    public List<Gaps.Stretch> gaps() {
+        return catalogue.openGaps().map(LineCatalogue.Gap::heights).toList();
     }
 
-    private synchronized void fill(LineCatalogue.Gap first) {
-        var gaps = new ArrayList<>(catalogue.gaps());
-        gaps.set(0, first.filled());
-        long before = catalogue.volumes().stream()
-                .filter(volume -> volume.height() <= first.height())
-                .count();
-        rewrite((int) before, catalogue.withGaps(gaps));
+    /** Writes the lines of one of the {@link #gaps}, once the archive holds its blocks. If an earlier one is open, it may have to ask for chains. */
+    public synchronized void fill(Gaps.Stretch heights) {
+        List<LineCatalogue.Gap> gaps = catalogue.gaps().stream()
+                .map(gap -> gap.heights().equals(heights) ? gap.filled() : gap)
+                .toList();
+        if (!gaps.equals(catalogue.gaps())) {
+            rewrite(catalogue.placeOf(heights.until()), catalogue.withGaps(gaps));
+        }
     }
 
     private synchronized void restoreCatalogue() {
@@ -193,25 +194,45 @@ public final class LineArchive {
     private void rewrite(int place, LineCatalogue next) {
         LineCatalogue.Volume volume = next.volumes().get(place);
         ChainTable chains = recall(next.volumes().subList(0, place));
+        followFilledGaps(place, chains);
         Map<Bridges.Key, LineChain> bridges = Bridges.read(store, volume);
+        KnownChains known = (key, own) -> Optional.ofNullable(bridges.get(key))
+                .or(() -> Optional.of(own).filter(_ -> next.hasEveryLine(key.account(), own.position(), key.gapEnd())));
         var drafts = new ArrayList<LineCatalogue.Volume>();
         long height = place == 0 ? 0 : next.volumes().get(place - 1).height();
-        while (height < volume.height()) {
-            List<Block> blocks = blocksAfter(height, volume.height(), next);
-            Optional<LineCatalogue.Gap> gap =
-                    next.gapBefore(blocks.getFirst().header().height());
-            drafts.add(write(DRAFT_LEVEL, blocks, chains, gap, bridges));
-            mergeNewestDrafts(drafts);
-            height = drafts.getLast().height();
+        try {
+            while (height < volume.height()) {
+                List<Block> blocks = blocksAfter(height, volume.height(), next);
+                Optional<LineCatalogue.Gap> gap =
+                        next.gapBefore(blocks.getFirst().header().height());
+                drafts.add(write(DRAFT_LEVEL, blocks, chains, gap, known));
+                mergeNewestDrafts(drafts);
+                height = drafts.getLast().height();
+            }
+            var objects = new VolumeObjects(store, volume);
+            if (!next.equals(catalogue)) {
+                objects.spoil(); // So that a crash from here on leaves it to be written again.
+                publish(next);
+            }
+            merge(drafts, objects);
+            finish(objects, place + 1, chains);
+        } finally {
+            drafts.forEach(draft -> new VolumeObjects(store, draft).delete());
         }
-        var objects = new VolumeObjects(store, volume);
-        if (!next.equals(catalogue)) {
-            objects.spoil(); // So that a crash from here on leaves it to be written again.
-            publish(next);
-        }
-        merge(drafts, objects);
-        finish(objects, place + 1, chains);
-        drafts.forEach(draft -> new VolumeObjects(store, draft).delete());
+    }
+
+    /** The tables that were saved before a gap was filled know nothing of its lines. */
+    private void followFilledGaps(int beforePlace, ChainTable chains) {
+        catalogue.gaps().stream()
+                .filter(LineCatalogue.Gap::isFilled)
+                .map(gap -> catalogue.placeOf(gap.height() + 1))
+                .filter(place -> place < beforePlace)
+                .distinct()
+                .map(catalogue.volumes()::get)
+                .forEach(volume -> {
+                    mend(volume);
+                    chains.takeNewer(ArchivedLines.all(store, volume));
+                });
     }
 
     /** Consecutive ones that are in no open gap. */
@@ -266,7 +287,7 @@ public final class LineArchive {
             List<Block> blocks,
             ChainTable chains,
             Optional<LineCatalogue.Gap> gap,
-            Map<Bridges.Key, LineChain> known) {
+            KnownChains known) {
         long gapEnd = gap.map(LineCatalogue.Gap::position).orElse(0L);
         long firstNewAccount = gap.map(LineCatalogue.Gap::firstNewAccount).orElse(0L);
         BlockHeader last = blocks.getLast().header();
@@ -274,13 +295,20 @@ public final class LineArchive {
         var bridges = new Encoder();
         for (Block block : blocks) {
             BlockLines lines = BlockLines.of(block);
-            // An older account may have had lines in the gap, so its chain is asked for with its first line after it.
+            // An older account may have had lines in the gap, so its chain is sought with its first line after it.
+            Map<Long, Optional<LineChain>> sought = new TreeMap<>();
+            lines.accounts()
+                    .filter(account -> gapEnd > 0
+                            && account < firstNewAccount
+                            && chains.get(account).chain().position() <= gapEnd)
+                    .forEach(account -> sought.put(
+                            account,
+                            known.at(
+                                    new Bridges.Key(gapEnd, account),
+                                    chains.get(account).chain())));
             askAll(
-                    lines.accounts()
-                            .filter(account -> gapEnd > 0
-                                    && account < firstNewAccount
-                                    && chains.get(account).chain().position() <= gapEnd),
-                    account -> Optional.ofNullable(known.get(new Bridges.Key(gapEnd, account)))
+                    sought.keySet().stream().mapToLong(Long::longValue),
+                    account -> Objects.requireNonNull(sought.get(account))
                             .orElseGet(() ->
                                     network.chainAt(account, block.header().firstPosition() - 1)),
                     (account, chain) -> {

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -73,6 +74,10 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
         /** No account has so high a number. */
         static final long NO_ACCOUNT = Long.MAX_VALUE;
 
+        Gaps.Stretch heights() {
+            return new Gaps.Stretch(afterHeight + 1, height + 1);
+        }
+
         Gap filled() {
             return new Gap(afterHeight, afterPosition, height, position, true, firstNewAccount);
         }
@@ -135,6 +140,18 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
     /** The last gap below that block. A filled one counts: the later tables of chains know nothing of it. */
     Optional<Gap> gapBefore(long height) {
         return gaps.reversed().stream().filter(gap -> gap.height < height).findFirst();
+    }
+
+    /** Whether no line of the account can have been left out above the first position, up to the second. */
+    boolean hasEveryLine(long account, long afterPosition, long position) {
+        return openGaps()
+                .noneMatch(gap ->
+                        afterPosition < gap.position && gap.position <= position && account < gap.firstNewAccount);
+    }
+
+    /** Of the volume that has that block's lines. */
+    int placeOf(long height) {
+        return (int) volumes.stream().filter(volume -> volume.height < height).count();
     }
 
     /** They come first. */

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -351,6 +352,43 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThat(receiptAt(first)).isEqualTo(first);
         assertThat(read(300)).isEqualTo(textOf(300));
         assertThat(statementFrom(0)).hasSize(2 * Post.PER_PAGE + 1).endsWith(first.position());
+    }
+
+    /** Account 2 has a line in each gap and none between, and no node has either. */
+    @Test
+    void everyGapGetsItsLinesWhenItsBlocksTurnUp() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        var away = new Store();
+        var awayArchiver = new Archiver(away, Optional.empty(), client, Optional.empty());
+        Archiver archiver = newArchiver();
+        var paid = new ArrayList<Long>();
+        for (int gap = 0; gap < 2; gap++) {
+            paid.add(pay().position());
+            payTo(2);
+            paid.add(node.ledger.applied().position());
+            passTo((3L * gap + 2) * SEGMENT);
+            awayArchiver.catchUp();
+            vote(new Change.ReleaseHistory());
+            dropWhatIsReleased();
+            paid.add(pay().position());
+            passTo((3L * gap + 3) * SEGMENT);
+            archiver.catchUp();
+            awayArchiver.catchUp();
+            attestAndDrop(archiver);
+        }
+        assertThat(audit().leftOut().lines().stretches()).hasSize(2);
+
+        Address other = FreePorts.next();
+        away.names().stream().filter(name -> name.startsWith("lines/")).forEach(away::delete);
+        try (var _ = new ArchiveServer(away, other)) {
+            vote(new Change.SetArchive(ARCHIVIST + 1, "http://" + other));
+            archiver.glean(0);
+        }
+        vote(new Change.SetArchive(ARCHIVIST + 1, ""));
+
+        assertThat(audit().leftOut()).isEqualTo(new ArchiveAudit.LeftOut(Gaps.NONE, Gaps.NONE, Gaps.NONE));
+        assertThat(statementFrom(0)).isEqualTo(paid.reversed());
     }
 
     @Test
