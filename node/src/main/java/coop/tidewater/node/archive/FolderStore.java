@@ -1,6 +1,13 @@
 package coop.tidewater.node.archive;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import coop.tidewater.ledger.archive.ArchiveStore;
+import java.io.EOFException;
+import java.util.Arrays;
+import java.util.UUID;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,20 +23,64 @@ import java.util.OptionalLong;
 
 /** An archive in a folder, with a file for each object. */
 public record FolderStore(Path folder) implements ArchiveStore {
+    private static final int SECTOR_BYTES = 4096;
+
     @Override
     public Optional<byte[]> range(String name, long offset, int length) {
         try (FileChannel file = FileChannel.open(folder.resolve(name))) {
             var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
-            while (bytes.hasRemaining()) {
-                if (file.read(bytes, offset + bytes.position()) < 0) {
-                    throw new IOException("it has become shorter");
-                }
+            try {
+                read(file, offset, bytes);
+            } catch (IOException e) {
+                readAroundBadSectors(file, offset, bytes, e);
             }
             return Optional.of(bytes.array());
         } catch (NoSuchFileException absent) {
             return Optional.empty();
         } catch (IOException e) {
             throw failure("read", name, e);
+        }
+    }
+
+    private static void read(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            if (file.read(bytes, offset + bytes.position()) < 0) {
+                throw new EOFException("it has become shorter");
+            }
+        }
+    }
+
+    /**
+     * What cannot be read is left as zeros, so it is found and mended like any other damage. But a disk that fails as a whole, or for a
+     * moment, has damaged nothing. So the folder must take a write before the second try, and after it.
+     */
+    private void readAroundBadSectors(FileChannel file, long offset, ByteBuffer bytes, IOException first)
+            throws IOException {
+        if (!file.isOpen() || first instanceof EOFException || !takesAWrite()) {
+            throw first;
+        }
+        for (int done = 0; done < bytes.capacity(); ) {
+            int length = (int) Math.min(bytes.capacity() - done, SECTOR_BYTES - (offset + done) % SECTOR_BYTES);
+            try {
+                read(file, offset + done, bytes.slice(done, length));
+            } catch (IOException badSector) {
+                Arrays.fill(bytes.array(), done, done + length, (byte) 0);
+            }
+            done += length;
+        }
+        if (!file.isOpen() || !takesAWrite()) {
+            throw first;
+        }
+    }
+
+    private boolean takesAWrite() {
+        try (FileChannel probe = FileChannel.open(
+                folder.resolve("probe-" + UUID.randomUUID()), CREATE_NEW, WRITE, DELETE_ON_CLOSE)) {
+            probe.write(ByteBuffer.allocate(1));
+            probe.force(true);
+            return true;
+        } catch (IOException failing) {
+            return false;
         }
     }
 

@@ -1,0 +1,58 @@
+package coop.tidewater.node.api;
+
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.FolderStore;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** An archive on a faulty disk, or on a machine that is set up differently. */
+class ArchiveStoresTest extends WithAnArchive {
+    /** A link to a folder can be opened, cannot be read, and can be replaced, like a file with a bad sector. */
+    @Test
+    void aFileThatCannotBeReadIsWrittenAnew(@TempDir Path folder) throws IOException {
+        start(new ScriptedNode());
+        pay();
+        node.admitAnotherSeat();
+        passTo(Segment.BLOCKS);
+        var store = new FolderStore(folder);
+        new Archiver(store, Optional.empty(), client, Optional.empty()).catchUp();
+
+        for (String name : List.of(
+                "lines/0/000000000064/part-0",
+                "lines/0/000000000064/hashes",
+                "lines/catalogue",
+                "lines/catalogue-copy",
+                "genesis",
+                "epochs/000000000")) {
+            byte[] whole = store.get(name).orElseThrow();
+            Files.delete(folder.resolve(name));
+            Files.createSymbolicLink(folder.resolve(name), folder);
+            Archiver restarted = new Archiver(store, Optional.empty(), client, Optional.empty());
+
+            assertTimeoutPreemptively(Duration.ofSeconds(60), () -> restarted.scrub(0));
+
+            assertThat(folder.resolve(name)).hasBinaryContent(whole);
+        }
+    }
+
+    @Test
+    void aDiskThatFailsAsAWholeHasDamagedNothing(@TempDir Path folder) throws IOException {
+        Files.createDirectories(folder.resolve("any/thing"));
+        // No file can be made in this one, even by root.
+        var store = new FolderStore(Path.of("/proc"));
+
+        assertThatThrownBy(() -> store.get(folder.toString())).isInstanceOf(UncheckedIOException.class);
+    }
+}
