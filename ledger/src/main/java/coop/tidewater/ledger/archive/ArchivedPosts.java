@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.archive;
 
+import java.util.Locale;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
@@ -17,11 +18,11 @@ public final class ArchivedPosts {
     private ArchivedPosts() {}
 
     public static String pageName(long page) {
-        return "posts/%07d/%04d".formatted(page / Post.PAGES_PER_VOLUME, page % Post.PAGES_PER_VOLUME);
+        return String.format(Locale.ROOT, "posts/%07d/%04d", page / Post.PAGES_PER_VOLUME, page % Post.PAGES_PER_VOLUME);
     }
 
     public static String rootsName(long volume) {
-        return "posts/%07d/roots".formatted(volume);
+        return String.format(Locale.ROOT, "posts/%07d/roots", volume);
     }
 
     /** Nothing in it is checked yet. */

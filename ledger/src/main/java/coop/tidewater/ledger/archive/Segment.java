@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.archive;
 
+import java.util.Locale;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.block.Block;
@@ -51,7 +52,7 @@ public final class Segment {
     }
 
     public static String nameOf(long number) {
-        return "blocks/%07d/%03d".formatted(number / 1000, number % 1000);
+        return String.format(Locale.ROOT, "blocks/%07d/%03d", number / 1000, number % 1000);
     }
 
     /** Of one segment, in order, and at least one. */

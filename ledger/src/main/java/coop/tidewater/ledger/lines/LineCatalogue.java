@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import java.util.Locale;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.protocol.wire.Decoder;
@@ -38,7 +39,7 @@ record LineCatalogue(List<Volume> volumes, List<Volume> retired, List<Gap> gaps)
         }
 
         String name(String object) {
-            return "lines/%d/%012d/%s".formatted(level, height, object);
+            return String.format(Locale.ROOT, "lines/%d/%012d/%s", level, height, object);
         }
 
         String indexName() {

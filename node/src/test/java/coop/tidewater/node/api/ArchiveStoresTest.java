@@ -1,5 +1,8 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.protocol.state.Post;
+import org.junitpioneer.jupiter.DefaultLocale;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
@@ -45,6 +48,20 @@ class ArchiveStoresTest extends WithAnArchive {
 
             assertThat(folder.resolve(name)).hasBinaryContent(whole);
         }
+    }
+
+    /** In this language numbers are written with other digits. */
+    @Test
+    @DefaultLocale("fa")
+    void theObjectsNamesAreTheSameInEveryLanguage() throws IOException {
+        start(new ScriptedNode());
+        postPages(1, Post.NONE);
+        node.admitAnotherSeat();
+        passTo(Segment.BLOCKS);
+        caughtUp();
+
+        assertThat(archive.names()).allMatch(name -> name.matches("[a-z0-9/-]+"));
+        assertThat(ArchivedPosts.rootsName(1)).isEqualTo("posts/0000001/roots");
     }
 
     @Test
