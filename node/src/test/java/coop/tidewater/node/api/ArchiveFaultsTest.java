@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.state.Change;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -214,6 +215,33 @@ class ArchiveFaultsTest extends WithAnArchive {
         closedAfterwards(() -> heldAtAttesting.complete(List.of()));
 
         assertThat(heldAtAttesting.get(60, TimeUnit.SECONDS)).containsAll(lost);
+    }
+
+    /** The scrubber never comes to the pages, and the archive goes on attesting to all of those. */
+    @Test
+    void andAlsoWhileItIsStuckAtASegmentThatNobodyHas() throws Exception {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        passTo(Segment.BLOCKS);
+        attestAndDrop(caughtUp());
+        postPages(1, Post.NONE);
+        caughtUp();
+        List.of(Segment.nameOf(0), ArchivedPosts.pageName(0)).forEach(archive::delete);
+        var heldAtAttesting = new CompletableFuture<List<String>>();
+        var attester = new Archiver.Attester(
+                ARCHIVIST + 1,
+                ScriptedNode.operatorKey(2),
+                Duration.ZERO,
+                _ -> heldAtAttesting.complete(archive.names()));
+        Archiver archiver =
+                closedAfterwards(new Archiver(archive, Optional.empty(), client, Optional.of(attester)).start());
+        while (!archiver.held().equals(new Reach(0, 1))) {
+            Thread.sleep(20);
+        }
+
+        vote(new Change.SetArchive(ARCHIVIST + 1, "http://" + address));
+
+        assertThat(heldAtAttesting.get(60, TimeUnit.SECONDS)).contains(ArchivedPosts.pageName(0));
     }
 
     /** A lying node carries a member's post and one forged item in the same event. */
