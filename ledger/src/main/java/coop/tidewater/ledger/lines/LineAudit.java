@@ -16,8 +16,8 @@ import java.util.Map;
 
 /**
  * Holds an archive's lines against its blocks. Both lead to a chain for each account, and if those are equal then so is every line.
- * The directories and the proofs are not checked: a false one can hide a line from a node, but not get a false one past it.
- * Nor is the chain from which an account's lines go on after a gap: a false one gets them refused.
+ * The directories and the proofs are checked only for damage: a false one can hide a line from a node, but not get a false one past it.
+ * So is the chain from which an account's lines go on after a gap: a false one gets them refused.
  */
 public final class LineAudit {
     /** An account's stored lines end with one chain, and go on from another. */
@@ -46,6 +46,16 @@ public final class LineAudit {
                         ArchivedLines.all(archive, volume),
                         (group, chain) -> volume.gapEnd() > 0 && noteLeap(group, chain));
                 height = volume.height();
+            }
+        }
+    }
+
+    /** Finds damage in what no block vouches for, by the archive's own hashes. A volume that has been merged away meanwhile is no loss. */
+    public static void requireIntact(ArchiveReader archive) {
+        for (LineCatalogue.Volume volume : LineCatalogue.read(archive).volumes()) {
+            if (!VolumeObjects.areIntact(archive, volume)
+                    && LineCatalogue.read(archive).volumes().contains(volume)) {
+                throw new UnprovedException("an object in " + volume.name("") + " is missing or damaged");
             }
         }
     }

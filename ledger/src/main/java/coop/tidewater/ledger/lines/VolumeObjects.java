@@ -37,7 +37,7 @@ final class VolumeObjects {
     /** Reads all of them back. */
     void finish() {
         store.put(
-                listName(),
+                listName(volume),
                 new Encoder()
                         .list(written, (object, out) -> object.hash.encode(out.text(object.name)))
                         .toBytes());
@@ -46,17 +46,21 @@ final class VolumeObjects {
 
     /** It throws only if the store cannot be read. */
     boolean areIntact() {
-        List<Listed> objects = listed();
+        return areIntact(store, volume);
+    }
+
+    static boolean areIntact(ArchiveReader archive, LineCatalogue.Volume volume) {
+        List<Listed> objects = listed(archive, volume);
         return !objects.isEmpty()
-                && objects.stream().allMatch(object -> hashOf(object.name).equals(object.hash));
+                && objects.stream().allMatch(object -> hashOf(archive, object.name).equals(object.hash));
     }
 
     /** A part, or the proofs, may be longer than what is read at once. */
-    private Hash hashOf(String name) {
+    private static Hash hashOf(ArchiveReader archive, String name) {
         MessageDigest digest = Hash.newDigest();
         int most = ArchiveReader.MAX_WHOLE_BYTES;
         for (long offset = 0; ; offset += most) {
-            byte[] piece = store.range(name, offset, most).orElse(new byte[0]);
+            byte[] piece = archive.range(name, offset, most).orElse(new byte[0]);
             digest.update(piece);
             if (piece.length < most) {
                 return Hash.fromBytes(digest.digest());
@@ -66,18 +70,18 @@ final class VolumeObjects {
 
     /** It is not intact any more, but can still be read. */
     void spoil() {
-        store.delete(listName());
+        store.delete(listName(volume));
     }
 
     void delete() {
-        listed().forEach(object -> store.delete(object.name));
-        store.delete(listName());
+        listed(store, volume).forEach(object -> store.delete(object.name));
+        store.delete(listName(volume));
     }
 
     /** A list that is damaged names nothing, and above all nothing outside its volume. */
-    private List<Listed> listed() {
+    private static List<Listed> listed(ArchiveReader archive, LineCatalogue.Volume volume) {
         try {
-            List<Listed> objects = store.get(listName())
+            List<Listed> objects = archive.get(listName(volume))
                     .map(bytes -> Decoder.whole(
                             bytes, in -> in.list(1 << 20, one -> new Listed(one.text(100), Hash.decode(one)))))
                     .orElse(List.of());
@@ -88,7 +92,7 @@ final class VolumeObjects {
         }
     }
 
-    private String listName() {
+    private static String listName(LineCatalogue.Volume volume) {
         return volume.name("hashes");
     }
 }

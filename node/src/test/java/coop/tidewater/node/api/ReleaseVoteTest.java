@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.ledger.Audit;
 import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -417,6 +418,22 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThat(client.entryOf(0, 3).join().receipt().block().header().height())
                 .isEqualTo(3 * SEGMENT + 1);
         assertThat(audit().linesHeight()).isEqualTo(4 * SEGMENT);
+    }
+
+    /** No block vouches for the chain from which an account's lines go on after a gap, nor for an index. */
+    @Test
+    void anAuditFindsDamageAnywhereInAVolumeOfLines() throws IOException {
+        archivePastAGap();
+
+        for (String name : archive.names().stream()
+                .filter(each -> each.startsWith("lines/0/"))
+                .toList()) {
+            for (int offset = 0; offset < archive.bytesOf(name).length; offset += 40) {
+                archive.flip(name, offset);
+                assertThatThrownBy(this::audit, "%s at %d", name, offset).isInstanceOf(Audit.Discrepancy.class);
+                archive.flip(name, offset);
+            }
+        }
     }
 
     /** Every block since the vote can be had, here from a seed. But the only node that had their lines has been replaced. */
