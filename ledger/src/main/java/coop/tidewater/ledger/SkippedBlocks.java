@@ -68,6 +68,14 @@ final class SkippedBlocks {
         return !gaps.isEmpty();
     }
 
+    long firstOutsideGapsFrom(long height) {
+        long first = height;
+        for (Map.Entry<Long, Long> gap : gaps.tailMap(height).entrySet()) {
+            first = gap.getValue() <= first ? gap.getKey() + 1 : first;
+        }
+        return first;
+    }
+
     /** The batch must be the one that saves the snapshot's checkpoint. */
     void note(long firstHeight, long lastHeight, Batch batch) {
         if (firstHeight <= lastHeight) {

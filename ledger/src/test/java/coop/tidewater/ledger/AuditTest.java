@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,7 +47,29 @@ class AuditTest {
     void anHonestHistoryPassesAndSaysHowMuchOfItCouldBeReplayed() {
         assertThat(audit()).isEqualTo(new Audit.Report(5, 15, 5, ledger.applied()));
         store.write(List.of(Run.of(Table.BLOCK_BODIES, 3, new byte[0])));
+        store.write(List.of(Run.of(Table.SKIPPED_BLOCKS, 3, out -> out.varint(3))));
         assertThat(audit()).isEqualTo(new Audit.Report(4, 12, 2, ledger.applied()));
+    }
+
+    /** The vote is in a block after the last checkpoint, and then in the state. */
+    @Test
+    void aLostBlockIsFoundUnlessItIsReleased() {
+        store.write(List.of(Run.of(Table.BLOCK_BODIES, 3, new byte[0])));
+        assertThatThrownBy(this::audit).hasMessageContaining("lost block 3,");
+
+        certify(List.of());
+        var release = new Change.ReleaseHistory();
+        certify(List.of(
+                town.action(town.operator(0), new Operation.Propose(release)),
+                town.action(town.operator(1), new Operation.Approve(0, release)),
+                town.action(town.operator(2), new Operation.Approve(0, release)),
+                town.action(town.operator(0), new Operation.Enact(0, release))));
+        assertThat(audit().blocks()).isEqualTo(6);
+        certify(List.of());
+        assertThat(audit().blocks()).isEqualTo(7);
+
+        store.write(List.of(Run.of(Table.BLOCK_BODIES, 8, new byte[0])));
+        assertThatThrownBy(this::audit).hasMessageContaining("lost block 8,");
     }
 
     @Test
