@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
         // From here on, nothing that it has said towards a rescue is its last word.
         data.remove(DataFolder.RescueFile.NOTES);
+        data.clearScratch(); // An audit or a rescue that was killed has left texts there, which may be erased.
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
         Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
         keep(recovery.disk());

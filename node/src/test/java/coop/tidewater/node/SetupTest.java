@@ -83,6 +83,17 @@ class SetupTest {
         }
     }
 
+    /** Nothing else would take an erased text out of it. */
+    @Test
+    void whatAKilledAuditHasLeftIsDeleted() throws IOException {
+        Path scratch = Files.createDirectories(node.data().resolve("scratch"));
+        Files.writeString(scratch.resolve("000007.sst"), "a text");
+
+        start().close();
+
+        assertThat(scratch).doesNotExist();
+    }
+
     @Test
     void aFolderThatHasReachedALaterVersion() throws IOException {
         Files.writeString(node.data().resolve("version"), "99\n");
