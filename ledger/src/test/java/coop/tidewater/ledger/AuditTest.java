@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,12 +1,10 @@
 package coop.tidewater.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import coop.tidewater.ledger.archive.Gaps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineArchive;
@@ -39,6 +37,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive that has only the blocks, against the naive state's lines. Three volumes make one of the next level. */
 class LineArchiveTest {

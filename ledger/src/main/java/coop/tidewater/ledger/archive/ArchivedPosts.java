@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.archive;
 
-import java.util.Locale;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
@@ -8,6 +7,7 @@ import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +18,8 @@ public final class ArchivedPosts {
     private ArchivedPosts() {}
 
     public static String pageName(long page) {
-        return String.format(Locale.ROOT, "posts/%07d/%04d", page / Post.PAGES_PER_VOLUME, page % Post.PAGES_PER_VOLUME);
+        return String.format(
+                Locale.ROOT, "posts/%07d/%04d", page / Post.PAGES_PER_VOLUME, page % Post.PAGES_PER_VOLUME);
     }
 
     public static String rootsName(long volume) {

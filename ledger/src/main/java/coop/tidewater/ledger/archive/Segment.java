@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.archive;
 
-import java.util.Locale;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.block.Block;
@@ -10,6 +9,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;

@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.lines;
 
-import java.util.Objects;
-import java.util.TreeMap;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.Gaps;
@@ -19,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -123,7 +123,8 @@ public final class LineArchive {
             gaps.add(gaps.removeLast().withFirstNewAccount(firstAccountOpenedIn(blocks)));
         }
         var volumes = new ArrayList<>(catalogue.volumes());
-        volumes.add(write(0, blocks, chains, catalogue.withGaps(gaps).gapBefore(first.height()), (_, _) -> Optional.empty()));
+        volumes.add(write(
+                0, blocks, chains, catalogue.withGaps(gaps).gapBefore(first.height()), (_, _) -> Optional.empty()));
         List<LineCatalogue.Volume> retired = mergeNewest(volumes, chains);
         publish(new LineCatalogue(volumes, retired, gaps));
         table = chains;
@@ -283,11 +284,7 @@ public final class LineArchive {
     }
 
     private LineCatalogue.Volume write(
-            int level,
-            List<Block> blocks,
-            ChainTable chains,
-            Optional<LineCatalogue.Gap> gap,
-            KnownChains known) {
+            int level, List<Block> blocks, ChainTable chains, Optional<LineCatalogue.Gap> gap, KnownChains known) {
         long gapEnd = gap.map(LineCatalogue.Gap::position).orElse(0L);
         long firstNewAccount = gap.map(LineCatalogue.Gap::firstNewAccount).orElse(0L);
         BlockHeader last = blocks.getLast().header();

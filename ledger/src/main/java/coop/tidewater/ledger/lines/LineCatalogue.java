@@ -1,11 +1,11 @@
 package coop.tidewater.ledger.lines;
 
-import java.util.Locale;
-import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 

@@ -52,7 +52,8 @@ final class VolumeObjects {
     static boolean areIntact(ArchiveReader archive, LineCatalogue.Volume volume) {
         List<Listed> objects = listed(archive, volume);
         return !objects.isEmpty()
-                && objects.stream().allMatch(object -> hashOf(archive, object.name).equals(object.hash));
+                && objects.stream()
+                        .allMatch(object -> hashOf(archive, object.name).equals(object.hash));
     }
 
     /** A part, or the proofs, may be longer than what is read at once. */

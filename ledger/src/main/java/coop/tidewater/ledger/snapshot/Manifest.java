@@ -1,10 +1,8 @@
 package coop.tidewater.ledger.snapshot;
 
-import coop.tidewater.ledger.store.Table;
-import coop.tidewater.ledger.store.Run;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.state.StateSummary;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**

@@ -109,7 +109,8 @@ public final class Restoration {
         try (Store.View held = store.view()) {
             for (HotTable hot : HotTable.values()) {
                 offered.piecesOf(hot).stream()
-                        .filter(piece -> !onDisk.filter(_ -> hot != HotTable.VOLUME_ROOTS) // It may have kept those volumes whole.
+                        .filter(piece -> !onDisk.filter(
+                                        _ -> hot != HotTable.VOLUME_ROOTS) // It may have kept those volumes whole.
                                 .map(known -> known.names(piece))
                                 .orElseGet(() -> offered.vouchesFor(piece, hot.leaves(held, piece.number(), 0))))
                         .forEach(unsought::add);

@@ -137,8 +137,8 @@ final class ErasureArray implements Records.Array<Erasures> {
 
     /** As the block before the open one left it. */
     private Lookup sealedLookUp(long number) {
-        Stream<NavigableMap<Long, byte[]>> layers =
-                Stream.concat(Stream.of(unsaved), uncertifiedOldestFirst.stream().map(Changes::erasing));
+        Stream<NavigableMap<Long, byte[]>> layers = Stream.concat(
+                Stream.of(unsaved), uncertifiedOldestFirst.stream().map(Changes::erasing));
         return lookUp(number, sealedCount, tree.applied(), layers);
     }
 
@@ -233,7 +233,8 @@ final class ErasureArray implements Records.Array<Erasures> {
                 .or(() -> Optional.of(Group.of(
                                 lookup.first,
                                 LongStream.range(lookup.first, lookup.first + lookup.size)
-                                        .mapToObj(number -> newest(number, lookup).orElse(NONE))
+                                        .mapToObj(
+                                                number -> newest(number, lookup).orElse(NONE))
                                         .toList()))
                         .filter(group -> group.tree.root().equals(lookup.root))
                         .map(this::cache));

@@ -1,12 +1,12 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Nodes;
 import coop.tidewater.ledger.tree.TrailingTree;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;

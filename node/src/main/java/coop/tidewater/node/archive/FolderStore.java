@@ -6,8 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import coop.tidewater.ledger.archive.ArchiveStore;
 import java.io.EOFException;
-import java.util.Arrays;
-import java.util.UUID;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 
 /** An archive in a folder, with a file for each object. */
 public record FolderStore(Path folder) implements ArchiveStore {
@@ -74,8 +74,8 @@ public record FolderStore(Path folder) implements ArchiveStore {
     }
 
     private boolean takesAWrite() {
-        try (FileChannel probe = FileChannel.open(
-                folder.resolve("probe-" + UUID.randomUUID()), CREATE_NEW, WRITE, DELETE_ON_CLOSE)) {
+        try (FileChannel probe =
+                FileChannel.open(folder.resolve("probe-" + UUID.randomUUID()), CREATE_NEW, WRITE, DELETE_ON_CLOSE)) {
             probe.write(ByteBuffer.allocate(1));
             probe.force(true);
             return true;

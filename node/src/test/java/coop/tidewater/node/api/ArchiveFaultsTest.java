@@ -1,6 +1,5 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.state.Change;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.replica.host.IncomingAction;

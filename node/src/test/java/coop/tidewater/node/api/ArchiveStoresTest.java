@@ -1,24 +1,24 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.ledger.archive.ArchivedPosts;
-import coop.tidewater.protocol.state.Post;
-import org.junitpioneer.jupiter.DefaultLocale;
-import coop.tidewater.ledger.archive.Segment;
-import coop.tidewater.node.archive.Archiver;
-import coop.tidewater.node.archive.FolderStore;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.DefaultLocale;
 
 /** An archive on a faulty disk, or on a machine that is set up differently. */
 class ArchiveStoresTest extends WithAnArchive {

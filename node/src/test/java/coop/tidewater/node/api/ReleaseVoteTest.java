@@ -1,13 +1,12 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.ledger.Audit;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedPosts;
@@ -39,6 +38,7 @@ import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.statement.LineChain;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

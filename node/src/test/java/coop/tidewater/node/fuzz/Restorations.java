@@ -1,12 +1,12 @@
 package coop.tidewater.node.fuzz;
 
-import java.util.EnumSet;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.MemoryStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
