@@ -12,4 +12,4 @@ That is one fault beyond the bound, but inside what is promised of lost disks, a
 **The tests.** `DoubleSignModelTest.noHonestNodeForksThroughAChangeOfEpoch`, which failed without the fix, and `DoubleSignGuardTest.aNodeThatHasForgottenNeedsASupermajorityOfOthers`.
 Two older cases there had an emptied node sign on two answers of four: one gained a third answer, and the other, which is about a false claim, has an original disk.
 
-**The cost.** Such a node needs links to a supermajority, one more than before. Of four nodes it needs all three, so if it and another only dial out, one of them must take calls until it has signed.
+**The cost.** Such a node needs links to a supermajority, one more than before. Of four nodes it needs all three, so if it and another only dial out, one of them had to take calls until it had signed. That was [rescue-12](rescue-12-emptied-behind-a-router.md), which is mended.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.create.DoubleSignGuard.Situation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -25,7 +28,7 @@ import org.junit.jupiter.api.Test;
  * {@link DoubleSignGuard} is the real one, and what feeds it is modelled. An earlier rule is brought back by feeding it as that rule did.
  *
  * <p>The enemy chooses who answers and how much of the graph a node sees. A liar signs every round, and answers that it has seen none.
- * Left out: more than one event a round, and answers that come at different times.
+ * It also chooses the graph's floor, and hides every event of the node's own that it can. Left out: more than one event a round, and answers that come at different times.
  */
 class DoubleSignModelTest {
     private static final int NODES = 4;
@@ -42,6 +45,9 @@ class DoubleSignModelTest {
         ONLY_WITNESSES_ANSWER,
         THE_EPOCH_IS_SEEN_TO_GO_ON,
         A_FORGETFUL_NODE_IS_NOT_ITS_OWN_WITNESS,
+        /** These two are for a node that is one answer short. */
+        OWN_EVENTS_IN_THE_GRAPH_COUNT,
+        THE_FLOOR_COUNTS,
         /** The file beside the key, or the operator, tells a node that its disk is old. */
         OLD_DISKS_ARE_KNOWN
     }
@@ -51,7 +57,10 @@ class DoubleSignModelTest {
         static final Chain EMPTY = new Chain(NONE, NONE);
     }
 
-    /** @param openSince the round of its first event since it started in this epoch */
+    /**
+     * @param openSince the round of its first event since it started in this epoch
+     * @param unavoidable a bit for each round in which it had signed an event that a graph cannot lack, if it is whole for two rounds more
+     */
     private record Node(
             Chain first,
             Chain next,
@@ -59,7 +68,8 @@ class DoubleSignModelTest {
             boolean isOriginal,
             int openSince,
             int answers,
-            int highestAnswer) {
+            int highestAnswer,
+            int unavoidable) {
         static final Comparator<Node> ANY_ORDER = Comparator.comparingInt(Node::hashCode);
 
         Chain chain(boolean ofNext) {
@@ -67,7 +77,7 @@ class DoubleSignModelTest {
         }
 
         static Node started(Chain first, Chain next, boolean isInNext, boolean isOriginal) {
-            return new Node(first, next, isInNext, isOriginal, NONE, 0, NONE);
+            return new Node(first, next, isInNext, isOriginal, NONE, 0, NONE, 0);
         }
 
         @Override
@@ -79,7 +89,7 @@ class DoubleSignModelTest {
             for (int part : parts) {
                 code = code * 8 + part + 1;
             }
-            return code;
+            return code * 31 + unavoidable;
         }
     }
 
@@ -131,6 +141,35 @@ class DoubleSignModelTest {
                 .isTrue();
     }
 
+    /** Two ways to get the fix of rescue-12 wrong. They also show that the search comes to use it. */
+    @Test
+    void orIfANodeThatIsOneAnswerShortMisreadsItsGraph() {
+        assertThat(new Search(without(Rule.OWN_EVENTS_IN_THE_GRAPH_COUNT), 1, LAST_ROUND).forks(1))
+                .isTrue();
+        assertThat(new Search(without(Rule.THE_FLOOR_COUNTS), 1, LAST_ROUND).forks(1))
+                .isTrue();
+    }
+
+    /** What such a node rests on, in a roster of any size. The honest peers that have answered have signed nothing in the round. */
+    @Test
+    void aRoundAboveItsAnswersTookTheNodeItselfAndEveryPeerThatHasNotAnsweredAndNoneOfThoseLies() {
+        for (int seats = NODES; seats <= 300; seats++) {
+            Roster roster = new TestNode(seats).roster;
+            int answers = roster.supermajority() - 1;
+            int silent = seats - 1 - answers;
+            assertThat(roster.supermajority())
+                    .as("so a round that lacks the node has a witness of a silent peer")
+                    .isGreaterThan(answers);
+            for (int lyingAnswers = 0; lyingAnswers <= roster.tolerated(); lyingAnswers++) {
+                int possibleSigners = 1 + silent + lyingAnswers;
+                if (possibleSigners >= roster.supermajority()) {
+                    assertThat(possibleSigners).isEqualTo(roster.supermajority());
+                    assertThat(lyingAnswers).isEqualTo(roster.tolerated());
+                }
+            }
+        }
+    }
+
     /** The bug known-2, which is open. */
     @Test
     void orIfAMachineIsRolledBackUndeclared() {
@@ -163,7 +202,7 @@ class DoubleSignModelTest {
         }
 
         boolean forks(int faults) {
-            var running = new Node(Chain.EMPTY, Chain.EMPTY, false, true, 0, 0, NONE);
+            var running = new Node(Chain.EMPTY, Chain.EMPTY, false, true, 0, 0, NONE, 0);
             var seen = new HashSet<>(Set.of(new State(Collections.nCopies(NODES - liars, running), faults)));
             for (var open = new ArrayDeque<>(seen); !open.isEmpty() && !hasForked; ) {
                 State state = open.pop();
@@ -221,13 +260,25 @@ class DoubleSignModelTest {
                                     true,
                                     node.isInNext || openSince <= end ? 0 : LAST_ROUND,
                                     0,
-                                    NONE),
+                                    NONE,
+                                    0),
                             0));
                 }
             }
         }
 
         private boolean ask(Question question) {
+            for (int top = 0; top <= question.round; top++) {
+                for (int floor = 0; floor <= top; floor++) {
+                    if (ask(question, floor, top)) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+
+        private boolean ask(Question question, int floor, int top) {
             Node node = question.node;
             int logged = node.chain(node.isInNext).logged;
             var guard = new DoubleSignGuard(
@@ -241,9 +292,15 @@ class DoubleSignModelTest {
                 guard.answered(0, NONE, 0);
             }
             long ledgerRound = rules.contains(Rule.THE_EPOCH_IS_SEEN_TO_GO_ON) ? question.ledgerRound : Long.MAX_VALUE;
-            return guard.maySign(question.round, true, new Situation(0, question.round, ledgerRound, true))
-                    || guard.maySign(
-                            question.round, true, new Situation(LONG_AFTER_MILLIS, question.round, ledgerRound, true));
+            for (int round = floor; round + 2 <= top; round++) {
+                if ((node.unavoidable & (1 << round)) != 0 && rules.contains(Rule.OWN_EVENTS_IN_THE_GRAPH_COUNT)) {
+                    guard.admittedOwn(new EventRef(new Slot(0, round, 0), Hash.ZERO), false);
+                }
+            }
+            int toldFloor = rules.contains(Rule.THE_FLOOR_COUNTS) ? floor : 0;
+            return LongStream.of(0, LONG_AFTER_MILLIS)
+                    .anyMatch(millis -> guard.maySign(
+                            question.round, true, new Situation(millis, toldFloor, top, ledgerRound, true)));
         }
 
         /** The lowest answers do the most harm, so the liar's comes first, and each honest peer tells only what it has signed. */
@@ -272,9 +329,24 @@ class DoubleSignModelTest {
                                 node.isOriginal,
                                 NONE,
                                 count,
-                                answers.get(count - 1)),
+                                answers.get(count - 1),
+                                count < SUPERMAJORITY && !node.isOriginal ? unavoidable(state, index) : 0),
                         0));
             }
+        }
+
+        /** A round that could not end without the node is an ancestor of all who ended the next, and one of those is honest. */
+        private int unavoidable(State state, int index) {
+            boolean isInNext = state.honest.get(index).isInNext;
+            int rounds = 0;
+            for (int round = 0; round < reached(state, isInNext); round++) {
+                int others = liars;
+                for (int other = 0; other < state.honest.size(); other++) {
+                    others += other != index && state.honest.get(other).chain(isInNext).signed >= round ? 1 : 0;
+                }
+                rounds |= others < SUPERMAJORITY ? 1 << round : 0;
+            }
+            return rounds;
         }
 
         private void enterTheNextEpoch(State state, int index, Consumer<State> next) {
@@ -283,7 +355,7 @@ class DoubleSignModelTest {
                 boolean sawItBegin = node.openSince == 0 && node.next.logged == NONE;
                 next.accept(state.with(
                         index,
-                        new Node(node.first, node.next, true, node.isOriginal, sawItBegin ? 0 : NONE, 0, NONE),
+                        new Node(node.first, node.next, true, node.isOriginal, sawItBegin ? 0 : NONE, 0, NONE, 0),
                         0));
             }
         }
