@@ -6,6 +6,7 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
@@ -171,6 +172,28 @@ class AvailabilityTest {
         assertThat(node.graph.size()).isEqualTo(FITTING);
         node.isOffered(1, hoard, 2);
         assertThat(node.graph.size()).isEqualTo(hoard.size());
+    }
+
+    /** Around a change of keys a link may be of the other roster's key, which would be one liar more than is allowed for. */
+    @Test
+    void butAKeyThatIsNotItsSeatsBacksNothing() {
+        List<Event> hoard = chain(LIAR, FITTING + 5);
+        node.host.peers.connected(3, SigningKey.generate().publicKey());
+
+        node.isOffered(1, hoard, 2);
+
+        assertThat(node.graph.size()).isEqualTo(FITTING);
+    }
+
+    /** Its list would count as one backer, and use up the seat's pledge. */
+    @Test
+    void norIsItsListHeard() {
+        List<Event> hoard = chain(LIAR, FITTING + 5);
+        node.host.peers.connected(1, SigningKey.generate().publicKey());
+
+        node.isOffered(1, hoard, 2);
+
+        assertThat(node.graph.size()).isZero();
     }
 
     /** With the liars' word, all others would take it without a pledge. */
