@@ -129,6 +129,10 @@ public final class PostArray implements Records.Posts {
         }
     }
 
+    boolean holdsOpenPage() {
+        return count % PostPage.POSTS == 0 || !missing.lacksRecords(PostPage.numberOf(count));
+    }
+
     /** A page as the block before the open one left it. */
     private PostPage sealedPage(long page) {
         if (page * PostPage.POSTS >= sealedCount) {
