@@ -82,6 +82,40 @@ class OperatorsTest {
         assertThat(succeeds("stranger", "roster show")).contains("Epoch 5 has 4 nodes", "1,000 credits");
     }
 
+    /** The last approval is sent by itself, which is all that is left of a command that was cut short. */
+    @Test
+    void aNodeMovesByAVoteThatIsEnactedByHand() throws Exception {
+        found();
+        stop(3);
+        Address moved = ports.peers().get(SPARE_ADDRESS);
+        succeeds("coop3", "coop init --id 3 --address " + moved);
+        listenAt(3, moved);
+        start(3);
+        String asOperator = " --as operator --timeout 120";
+        succeeds("coop0", "roster replace @coop3/descriptor" + asOperator);
+        succeeds("coop1", "roster approve 0" + asOperator);
+        Files.writeString(folder.resolve("approval"), succeeds("coop2", "roster approve 0 --sign-only" + asOperator));
+        succeeds("coop2", "send @approval --timeout 120");
+        assertThat(succeeds("coop2", "roster show")).contains("Epoch 0 has 4 nodes", "Proposal 0");
+
+        succeeds("coop2", "roster enact 0" + asOperator);
+
+        assertThat(succeeds("coop2", "roster show"))
+                .contains("Epoch 1 has 4 nodes", moved.toString())
+                .doesNotContain("Proposal", ports.peers().get(3).toString());
+        // With one of the four stopped, the node must sign at its new address.
+        stop(0);
+        succeeds("coop3", "key new steward");
+        succeeds("coop3", "roster appoint-steward steward --node " + api(3) + asOperator);
+    }
+
+    private void listenAt(int id, Address address) {
+        succeeds(
+                "coop" + id,
+                "coop configure @coop%d/founded --network %s --api %s --listen %s"
+                        .formatted(id, network, api(id), address));
+    }
+
     private void thinkBetterOfAProposal() {
         succeeds("coop0", "roster issue bob 7 --as operator");
         assertThat(succeeds("coop1", "roster approve 1 --as operator")).contains("2 of the 3 approvals");
@@ -154,9 +188,7 @@ class OperatorsTest {
 
         stop(3);
         Address moved = ports.peers().get(SPARE_ADDRESS);
-        succeeds(
-                "coop3",
-                "coop configure @coop3/founded --network " + network + " --api " + api(3) + " --listen " + moved);
+        listenAt(3, moved);
         start(3);
         succeeds("coop3", "roster move " + moved + " --as operator --timeout 120");
         // The peers whose turn it is to call have only just learnt where.

@@ -30,8 +30,11 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
@@ -476,6 +479,22 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThatTheArchiveGoesOnAfterNewDisks();
     }
 
+    /** No outcome gives its number, so the archive asks for its chain as for a dormant one's. */
+    @Test
+    void anArchiveWithAGapGoesOnAfterNewDisksThoughAnOperatorHasANewAccount() throws IOException {
+        archivePastAGap();
+        Seat old = node.ledger.roster().seat(3);
+        var seat =
+                new Seat(3, old.nodeKey(), old.blockKey(), SigningKey.generate().publicKey(), old.address());
+        vote(new Change.Replace(
+                new Candidate(seat, ScriptedNode.keysOf(3).blockKey().provePossession())));
+        long account = node.ledger.governance().operatorAccount(3).orElseThrow();
+        assertThat(account).isGreaterThan(MEMBERS + 3);
+        payTo(account);
+
+        assertThatTheArchiveGoesOnAfterNewDisks();
+    }
+
     /** The accounts 0 and 1 and the operators have lines on both sides of its end, and account 2 only in the gap. */
     private void archivePastAGap() throws IOException {
         start(ScriptedNode.keepingLittle());
@@ -513,7 +532,7 @@ class ReleaseVoteTest extends WithAnArchive {
     /** It is back. */
     private ScriptedNode onANewDisk() throws IOException {
         ScriptedNode restored = closedAfterwards(ScriptedNode.keepingLittle());
-        restored.ledger.restore(node.ledger.snapshots().getFirst(), List.of());
+        restored.ledger.restore(node.ledger.snapshots().getFirst(), node.ledger.epochChanges(0, Integer.MAX_VALUE));
         while (restored.ledger.isRestoring()) {
             restored.ledger
                     .takeShortfall()
