@@ -17,8 +17,13 @@ A review and testers had these by reading. This entry is no bug of its own.
 | A loss of power | Held, once, with the outside check's disks, which drop what was not synced: `outside.js run --seed 28112 --nodes 4 --seconds 70 --rate 60 --trial rescue,posts,recall`, through two rescues. No real plug was pulled |
 | The packed release | `.ci/release` passes with the step `lock` |
 | The systemd unit | Not run. `systemd-analyze verify` misses only the installed program |
-| No test isolates the check of a peer's key in `AncestorSync` | Still so |
-| An archive's catalogue from an older release; an operator's account that is opened just after a gap | Not run. No network has an older catalogue. `LineArchive.firstAccountOpenedIn` still passes such an account over |
+| No test isolates the check of a peer's key in `AncestorSync` | One does now, and a second check was missing: rescue-15 |
+| A fast clock; a state without the newest page; a damaged note of ended epochs | rescue-13, rescue-14 and rescue-16 |
+| A quorum of stolen, locked officers' keys ends a halt | It does, and can approve nothing: `LockedGuardiansTest.aQuorumOfLockedOfficers...`. ACCESS.md says so. Unlocked, such a quorum can spend anyway |
+| `OpenElectionTest` does not assert that an election opened | By reading it does: the height must stand still while the rounds go on, and it fails otherwise |
+| Too low an epoch given to `endorse` | No command can know better: see [rescue-2](rescue-2-a-planner-chooses-the-roster.md). It takes operators who all go against the manual |
+| A disk that turns up after the lock | No fix is possible. Until then the others see what they would if it had burnt, and must be able to sign. Once a liar may hold enough signatures, a second restart would be a second history. Each operator has named that disk in `--without` |
+| An archive's catalogue from an older release; an operator's account that is opened just after a gap | No network has an older catalogue, and one that does not decode is written anew from the blocks. Such an account's chain is asked for like a dormant one's, which works since history-1: `ReleaseVoteTest...ThoughAnOperatorHasANewAccount` |
 
 **The review's cases again,** on real processes, with `lock` and `--epoch` added to their commands, after rescue-8 and before rescue-9. All passed at the first run: the whole manual under load (9,525 receipts on each node at the end), two rescues with an archive,
 operate-1, 2, 3, 5, 6, 7 and 8, order-1 with a lying and with an honest planner, and storage-7.

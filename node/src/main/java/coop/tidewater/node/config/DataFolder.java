@@ -5,9 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -148,16 +152,21 @@ public final class DataFolder implements Closeable {
         }
     }
 
-    /** Those before it are known to have ended, though the ledger may not have come so far. */
+    /** Those before it are known to have ended, though the ledger may not have come so far. What is forgotten here is learnt again. */
     public long firstOpenEpoch() throws IOException {
-        return has(FIRST_OPEN_EPOCH)
-                ? Settings.wholeNumber(0, Integer.MAX_VALUE).apply(read(FIRST_OPEN_EPOCH))
-                : 0;
+        try {
+            return has(FIRST_OPEN_EPOCH)
+                    ? Decoder.whole(
+                            Checksum.removed(Files.readAllBytes(folder.resolve(FIRST_OPEN_EPOCH))), Decoder::varint)
+                    : 0;
+        } catch (MalformedException damaged) {
+            return 0;
+        }
     }
 
     public void raiseFirstOpenEpoch(long epoch) throws IOException {
         if (epoch > firstOpenEpoch()) {
-            write(FIRST_OPEN_EPOCH, epoch + "\n");
+            write(FIRST_OPEN_EPOCH, Checksum.added(new Encoder().varint(epoch).toBytes()));
         }
     }
 
@@ -294,6 +303,7 @@ public final class DataFolder implements Closeable {
     /** What a rescue keeps between its steps. */
     public enum RescueFile {
         NOTES("rescue-notes"),
+        ENDORSED("rescue-endorsed"),
         LOCK("rescue-lock");
 
         private final String fileName;

@@ -17,19 +17,31 @@ record Endorsement(int id, Subject subject, boolean isWorkedOut, Signature signa
     private static final String DOMAIN = "commons/rescue-endorsement/1";
 
     /** A plan's hash, with as much of the plan as a node that has never seen it needs to know. */
-    record Subject(Hash plan, long timeMillis, Hash restart) {
+    record Subject(Hash plan, long epoch, long timeMillis, Hash restart) {
         static Subject of(RescuePlan plan, Hash network) {
             return new Subject(
-                    plan.hash(network), plan.timeMillis(), plan.restart().hash(network));
+                    plan.hash(network),
+                    plan.restart().epoch(),
+                    plan.timeMillis(),
+                    plan.restart().hash(network));
         }
 
         boolean supersedes(Subject other) {
-            return timeMillis > other.timeMillis && !restart.equals(other.restart);
+            return timeMillis > other.timeMillis && rivals(other);
         }
 
-        private Encoder encode(Encoder out) {
+        /** Whether the two would end one epoch differently. */
+        boolean rivals(Subject other) {
+            return epoch == other.epoch && !restart.equals(other.restart);
+        }
+
+        static Subject decode(Decoder in) {
+            return new Subject(Hash.decode(in), in.varint(), in.varint(), Hash.decode(in));
+        }
+
+        Encoder encode(Encoder out) {
             plan.encode(out);
-            restart.encode(out.varint(timeMillis));
+            restart.encode(out.varint(epoch).varint(timeMillis));
             return out;
         }
     }
@@ -49,11 +61,7 @@ record Endorsement(int id, Subject subject, boolean isWorkedOut, Signature signa
     }
 
     static Endorsement decode(Decoder in) {
-        return new Endorsement(
-                in.varint(Seat.MAX_ID),
-                new Subject(Hash.decode(in), in.varint(), Hash.decode(in)),
-                in.flag(),
-                Signature.decode(in));
+        return new Endorsement(in.varint(Seat.MAX_ID), Subject.decode(in), in.flag(), Signature.decode(in));
     }
 
     void encode(Encoder out) {

@@ -30,6 +30,13 @@ record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> ground
                                 in.list(Integer.MAX_VALUE, each -> each.list(Roster.MAX_SEATS, Endorsement::decode)))));
     }
 
+    /** @param inForce an epoch whose beginning the ledger holds on disk */
+    static void removeIfBefore(long inForce, DataFolder data) throws IOException {
+        if (read(data).filter(lock -> lock.roster.epoch() < inForce).isPresent()) {
+            data.remove(DataFolder.RescueFile.LOCK);
+        }
+    }
+
     /** Any of the earlier plans of one restart may be the one that was signed, so none is forgotten. */
     static RescueLock after(Optional<RescueLock> before, RescuePlan plan, Roster roster, List<Endorsement> ofAll) {
         Stream<List<Endorsement>> earlier = before

@@ -1,0 +1,34 @@
+package coop.tidewater.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    /** Too high a number would keep the node from its seat. Without any it halts once more, and learns it again. */
+    @Test
+    void aDamagedNoteOfEndedEpochsCountsAsNone(@TempDir Path folder) throws IOException {
+        try (DataFolder data = DataFolder.open(folder, Hash.ZERO, 0)) {
+            data.raiseFirstOpenEpoch(1);
+            Path file = folder.resolve("first-open-epoch");
+            byte[] sound = Files.readAllBytes(file);
+
+            for (int at = 0; at < sound.length; at++) {
+                byte[] flipped = sound.clone();
+                flipped[at] ^= 2;
+                Files.write(file, flipped);
+                assertThat(data.firstOpenEpoch()).isZero();
+            }
+            Files.write(file, new byte[0]);
+            assertThat(data.firstOpenEpoch()).isZero();
+
+            data.raiseFirstOpenEpoch(1);
+            assertThat(data.firstOpenEpoch()).isOne();
+        }
+    }
+}
