@@ -8,6 +8,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
@@ -218,7 +219,11 @@ final class FoundingCommands {
         return SharedFolder.readDescriptor(wallet.path().resolve(DESCRIPTOR)).seat();
     }
 
-    private static NodeFolder nodeIn(Wallet wallet) {
-        return new NodeFolder(wallet.path().resolve("node"));
+    private static NodeFolder nodeIn(Wallet wallet) throws IOException {
+        var node = new NodeFolder(wallet.path().resolve("node"));
+        if (Files.exists(node.path())) {
+            DataFolder.requireOwnedByThisUser(node.path());
+        }
+        return node;
     }
 }

@@ -1,13 +1,18 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.Recovery;
 import coop.tidewater.node.config.DataFolder;
@@ -15,6 +20,8 @@ import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.rescue.Rescue;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -28,8 +35,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -356,6 +367,72 @@ class RescuePlansTest {
         assertThat(fails("endorse", STALE)).contains("still to come");
     }
 
+    /** Its endorsement and the liar's would show two nodes leaving any plan of today's for another restart, even one that is signed. */
+    @Test
+    void aNodeWhoseClockWasFastEndorsesNoOtherRestartThatIsDatedEarlier() throws IOException {
+        endorseTomorrowsPlanWithoutTheStaleNode();
+
+        each("offer", BUT_THE_BEST);
+        without = "2";
+        plan(STALE);
+        each("endorse", STALE);
+        assertThat(fails("endorse", EMPTIED)).contains("its clock has gone back");
+        assertNobodySigns();
+
+        without = "";
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the same restart").contains("Start the node.");
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the next epoch's").contains("Start the node.");
+    }
+
+    private void endorseTomorrowsPlanWithoutTheStaleNode() throws IOException {
+        each("offer", EMPTIED, BEST, LIAR);
+        try (Rescue rescue = aDayAhead(LIAR, said -> plan = lastWord(said))) {
+            rescue.plan(Set.of(STALE));
+        }
+        for (int id : List.of(EMPTIED, LIAR)) {
+            try (Rescue rescue = aDayAhead(id, _ -> {})) {
+                rescue.endorse(Hash.fromHex(plan), 0, Set.of(STALE));
+            }
+        }
+        Files.move(folder.resolve("rescue"), folder.resolve("ahead"));
+    }
+
+    private Rescue aDayAhead(int id, Consumer<String> say) throws IOException {
+        InstantSource clock = InstantSource.offset(InstantSource.system(), Duration.ofDays(1));
+        return new Rescue(NodeConfig.read(node(id).configFile()), folder.resolve("rescue"), clock, say);
+    }
+
+    /** The network stopped when the emptied node had a snapshot's state, and not yet the page of posts that every block needs. */
+    @Test
+    void aNodeThatLacksTheNewestPageOfPostsTakesPartAsOneWithoutAState() throws IOException {
+        Genesis genesis = NodeConfig.read(node(BEST).configFile()).readGenesis();
+        copy(node(BEST).data().resolve("ledger"), folder.resolve("donor"));
+        Files.createDirectories(node(EMPTIED).data());
+        try (Ledger donor = ledgerIn(folder.resolve("donor"), genesis);
+                Ledger ledger = ledgerIn(node(EMPTIED).data().resolve("ledger"), genesis)) {
+            ledger.restore(donor.snapshots().getFirst(), List.of());
+            while (ledger.isRestoring()) {
+                ledger.takeShortfall()
+                        .pieces()
+                        .forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
+            }
+            assertThat(ledger.certified().header()).isEqualTo(donor.certified().header());
+            assertThatThrownBy(ledger::restart).isInstanceOf(NotHeldException.class);
+        }
+
+        each("offer", HONEST);
+        without = "3";
+        assertThat(fails("plan", EMPTIED)).contains("Have another make the plan");
+        rescueBy(BEST, STALE, EMPTIED);
+
+        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+    }
+
+    /** It takes a snapshot at every block. */
+    private static Ledger ledgerIn(Path folder, Genesis genesis) {
+        return Ledger.open(genesis, Optional.empty(), folder, new Cadence(1, 1, 1, 1), Ledger.KEEP_ALL_HISTORY);
+    }
+
     /** No ledger has the block that gives node 0 new keys, and node 3 is gone. So either roster needs node 0, each with other keys. */
     @Test
     void aChangeOfRosterInTheLastBlocksIsCertifiedFirstAndTheNewRosterRescuedThen() throws IOException {
@@ -469,6 +546,40 @@ class RescuePlansTest {
 
         assertThat(fails("offer", EMPTIED)).contains("belongs to the user");
         assertThat(node(EMPTIED).data()).doesNotExist();
+    }
+
+    @Test
+    void norByStartingTheNodeOrGivingItNewKeys() throws IOException {
+        assumeTrue(Files.getAttribute(folder, "unix:uid").equals(0), "only root can give a folder away");
+        terminal.succeeds("coop", "coop init --id 4 --address none");
+        Files.delete(folder.resolve("coop/node/node.key"));
+        Files.setAttribute(folder.resolve("coop/node"), "unix:uid", 1234);
+        Files.setAttribute(node(BEST).data(), "unix:uid", 1234);
+
+        assertThat(terminal.fails("coop", "coop init --id 4 --address none --new-node-key"))
+                .contains("belongs to the user");
+        assertThatThrownBy(() -> Node.start(NodeConfig.read(node(BEST).configFile()), true)
+                        .close())
+                .hasMessageContaining("belongs to the user");
+        assertThat(node(BEST).data().resolve("restored")).doesNotExist();
+    }
+
+    /** The emptied node could not take the restart in, and so still has its lock. */
+    @Test
+    void noTextStaysInALockThatBindsNoMore() throws Exception {
+        without = "3";
+        rescueBy(BEST, STALE, EMPTIED);
+        Path lock = node(EMPTIED).data().resolve("rescue-lock");
+        assertThat(Files.readString(lock, ISO_8859_1)).contains(POST);
+
+        List<Node> running = start(HONEST);
+        try {
+            while (Files.exists(lock)) {
+                Thread.sleep(100);
+            }
+        } finally {
+            running.forEach(Node::close);
+        }
     }
 
     private boolean takesItsDiskForOriginal(int id) throws IOException {
@@ -680,9 +791,7 @@ class RescuePlansTest {
 
     /** Returns what the last command said. */
     private String whileRunning(List<String> commands, int... ids) {
-        List<Node> running = Arrays.stream(ids)
-                .mapToObj(id -> Node.start(NodeConfig.read(node(id).configFile()), false))
-                .toList();
+        List<Node> running = start(ids);
         try {
             return commands.stream()
                     .map(command -> terminal.succeeds("net", command + " --timeout 120"))
@@ -691,6 +800,12 @@ class RescuePlansTest {
         } finally {
             running.forEach(Node::close);
         }
+    }
+
+    private List<Node> start(int... ids) {
+        return Arrays.stream(ids)
+                .mapToObj(id -> Node.start(NodeConfig.read(node(id).configFile()), false))
+                .toList();
     }
 
     /** Even the founding state, from which a young network's blocks could all be worked out. */

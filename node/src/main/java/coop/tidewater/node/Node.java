@@ -17,6 +17,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
+import coop.tidewater.node.rescue.LockSweeper;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -94,6 +95,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored) throws IOException {
+        DataFolder.requireOwnedByThisUser(config.dataFolder());
         Hash network = genesis.hash();
         var stopwatch = new Stopwatch();
         stopwatch.lap("Java");
@@ -202,6 +204,7 @@ public final class Node implements AutoCloseable {
                         data, host::status, () -> ledger.certified().header().timeMillis())
                 .start());
         config.foundingState().ifPresent(folder -> sweeper.also(new FoundingSweeper(folder, ledger)));
+        sweeper.also(new LockSweeper(data, ledger));
         loop.start(replica, mesh::flush);
         stopwatch.report();
     }
