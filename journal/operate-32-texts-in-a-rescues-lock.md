@@ -10,4 +10,6 @@ Found by a tester. Twins: [storage-21](storage-21-erased-texts-stay.md) and hist
 
 **Test.** `RescuePlansTest.noTextStaysInALockThatBindsNoMore`.
 
+**The first case again.** On real processes no file of any node held the text 28 hours after its erasure.
+
 **Cost.** None.

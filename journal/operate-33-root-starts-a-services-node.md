@@ -10,4 +10,6 @@ Found by a tester. Twins: operate-28 and operate-31.
 
 **Test.** `RescuePlansTest.norByStartingTheNodeOrGivingItNewKeys`, which was seen to fail without the fix. Only root can run it.
 
+**The first cases again,** on real processes. Root's `node --restored` and `coop init` were refused, and named the user. After the first the service served, and after the second it did once that user had made the keys.
+
 **Cost.** Root cannot run a node in another user's folder.

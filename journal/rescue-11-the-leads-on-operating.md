@@ -16,7 +16,7 @@ A review and testers had these by reading. This entry is no bug of its own.
 | More than seven nodes, one that only dials out, and commands that are killed | Held, once. Of ten real nodes four lost their disks, and each command was first run under a `kill -9` after 1 to 5 s. The three nodes that were asked had every receipt |
 | A loss of power | Held, once, with the outside check's disks, which drop what was not synced: `outside.js run --seed 28112 --nodes 4 --seconds 70 --rate 60 --trial rescue,posts,recall`, through two rescues. No real plug was pulled |
 | The packed release | `.ci/release` passes with the step `lock` |
-| The systemd unit | Not run. `systemd-analyze verify` misses only the installed program |
+| The systemd unit | Held, once, without systemd itself. A node ran with the unit's options for Java, its filter of system calls and address families, a user of its own, a read-only system and a private `/tmp`. It ended with 143, came back on an empty disk, was needed for receipts, and had all 1,741 |
 | No test isolates the check of a peer's key in `AncestorSync` | One does now, and a second check was missing: rescue-15 |
 | A fast clock; a state without the newest page; a damaged note of ended epochs | rescue-13, rescue-14 and rescue-16 |
 | A quorum of stolen, locked officers' keys ends a halt | It does, and can approve nothing: `LockedGuardiansTest.aQuorumOfLockedOfficers...`. ACCESS.md says so. Unlocked, such a quorum can spend anyway |
