@@ -8,7 +8,7 @@ Found by a tester, in the fix of clients-70, on real nodes. Twins: clients-70, c
 **Cause.** Two exceptions to the rule of clients-70: approvals were taken to hold if the signer was an operator, and a rotation was taken to last.
 
 **Fix.** No exceptions. An action that closed before the command began answers it only if nothing can undo it, or a read proves that it holds. The read is enough, so the limit of 30 minutes on it is gone.
-A removal from a space also lifts a ban, so its read now covers that (found by reading; it has no test).
+A removal from a space also lifts a ban, so its read now covers that (found by reading; `aRemovalThatIsRepeatedSucceedsOnlyWithTheBanLifted` fails without that).
 
 **Test.** `RepeatsTest.norIfAnApprovalThatWasWithdrawnHasBeenGivenAgain` and `aRotationThatIsRepeatedSucceedsOnlyWithTheOldKeyGone`, which are the tester's cases. Both failed before the fix.
 The tester's script holds on four real nodes now.

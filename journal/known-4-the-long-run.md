@@ -11,7 +11,7 @@ calls every later copy a repeat. The runner was then ended for lack of memory (l
 - The refusal of all repeats is gone. While a node is swamped, a line of repeats is refilled only once it is empty. So another co-op's flood has nobody's repeat refused, and a storm is taken only as fast as its share leaves.
 - That alone is a lottery among the storm's copies. So the door notes when each action was first repeated (`RepeatLog`). If it still comes after the age of the node's queue, it is *overdue*,
   and is let in as a first copy is, at the door and by the mempool. The nodes still merge its copies.
-  Each address has a wait of its own. A tester showed, on a scripted node, that a liar which had the action could otherwise use up its turn and hang up (`RepeatLogTest.norDoesAnotherSendersCopy`). One behind the member's own address still can.
+  Each address has a wait of its own. A tester showed, on a scripted node, that a liar which had the action could otherwise use up its turn and hang up (`RepeatLogTest.norDoesAnotherSendersCopy`, which fails without it). One behind the member's own address still can.
 
 Of the time that actions stood at the door, 30 s at most count toward that age. The first form of the fix believed any, so a client that kept one action standing there could have put off everybody's repeats.
 

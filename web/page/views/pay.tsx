@@ -9,9 +9,10 @@ import {
   parseAccountName,
   queries,
 } from "../../src/index.ts";
+import type { Paid } from "../outbox.ts";
 import { Card, Field, Focused, Form, Loaded, POLL_MILLIS, useEvery, WAITING_MILLIS, wholeNumber } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { credits } from "../words.ts";
+import { credits, when } from "../words.ts";
 import { Code } from "./codes.tsx";
 
 type Fields = (name: string) => string;
@@ -62,18 +63,20 @@ export function PayeeName({ payee: { account, coop, card, hasFalseName } }: { pa
 interface Draft {
   readonly payee: Payee;
   readonly transfer: Operation & { kind: "transfer" };
+  readonly earlier: Paid | undefined;
 }
 
 async function draftOf(session: Session, payee: Payee, amount: bigint, reference: string): Promise<Draft> {
   if (payee.account === session.account) throw new RangeError("That is your own account.");
   const balance = (await session.connection.read(queries.account(session.account))).value?.balance ?? 0n;
   if (amount > balance) throw new RangeError(`You have only ${credits(balance)}.`);
-  return { payee, transfer: { kind: "transfer", recipient: payee.account, amount, reference } };
+  const transfer = { kind: "transfer", recipient: payee.account, amount, reference } as const;
+  return { payee, transfer, earlier: await session.outbox.lastPaid(transfer) };
 }
 
 function Confirmation({
   session,
-  draft: { payee, transfer },
+  draft: { payee, transfer, earlier },
   close,
 }: {
   session: Session;
@@ -81,7 +84,7 @@ function Confirmation({
   close: () => void;
 }) {
   const pay = async () => {
-    await session.outbox.send(transfer);
+    await session.outbox.send(transfer, earlier);
     if (payee.card) session.contacts.keep(payee.account, payee.card);
     close();
   };
@@ -94,9 +97,15 @@ function Confirmation({
           For <bdi>“{transfer.reference}”</bdi>.
         </p>
       )}
+      {earlier && (
+        <p class="bad">
+          You have paid the very same already: on {when(earlier.time)}, at position {String(earlier.position)}. Go on
+          only if you mean to pay a second time.
+        </p>
+      )}
       <p class="faint">A payment is public, and cannot be taken back.</p>
       <div class="row">
-        <Form button="Pay now" onSubmit={pay} />
+        <Form button={earlier ? "Pay once more" : "Pay now"} onSubmit={pay} />
         <Form button="Cancel" quiet onSubmit={close} />
       </div>
     </Focused>

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.PendingFile.Receipted;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PendingFile;
@@ -25,13 +26,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The actions in {@code pending/} that ask for the same as a command does. Nothing tells a repeat from a new payment, so the
+ * The actions in the folder that ask for the same as a command does. Nothing tells a repeat from a new payment, so the
  * command does not guess: while an equal one is done, or may yet be, it signs no second and does not succeed. The member says
  * which is meant, with {@code send} or with {@code --again}.
  */
 final class EqualActions {
-    record Done(PendingFile file, Receipt receipt) {}
-
     private final Home home;
     private final Session session;
     private final Wallet.Key key;
@@ -82,13 +81,13 @@ final class EqualActions {
         };
     }
 
-    private boolean addsUp() {
-        return effect == Effect.ADDS || wanted instanceof Operation.Enrol;
+    static boolean addsUp(Operation operation) {
+        return effectOf(operation) == Effect.ADDS || operation instanceof Operation.Enrol;
     }
 
     /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
     private boolean isEqual(Action action) {
-        return PendingFile.asksFor(action, wanted) && (hasSameKey(action) || (action.signer() == account && addsUp()));
+        return PendingFile.asksFor(action, wanted) && (hasSameKey(action) || (action.signer() == account && addsUp(wanted)));
     }
 
     private boolean hasSameKey(Action action) {
@@ -96,24 +95,26 @@ final class EqualActions {
     }
 
     /** Gives the action that answers the command, whatever its outcome. */
-    Done perform() throws IOException {
+    Receipted perform() throws IOException {
         while (true) {
             List<PendingFile> equal = PendingFile.find(home.wallet(), this::isEqual);
             var spent = new ArrayList<PendingFile>();
             for (PendingFile earlier : equal) {
                 Optional<Receipt> success = successOf(earlier);
-                if (success.isEmpty()) {
+                if (addsUp(wanted)) {
+                    earlier.close(success);
+                } else if (success.isEmpty()) {
                     spent.add(earlier);
-                } else if (isNamed(success.get())) {
-                    break;
-                } else if (effect == Effect.ADDS) {
-                    throw refusal(earlier, success.get());
-                } else {
-                    home.warn(
-                            "An earlier command signed the same. This one takes that action up, and signs no second.");
-                    return new Done(earlier, success.get());
+                } else if (!isNamed(success.get())) {
+                    return takenUp(earlier, success.get());
                 }
             }
+            Optional<Receipted> last = PendingFile.lastDone(home.wallet(), account, wanted);
+            if (effect == Effect.LASTS && last.isPresent() && !isNamed(last.get().receipt())) {
+                // Its receipt is saved with the rosters of its time, which come with a node's answer.
+                return takenUp(last.get().file(), successOf(last.get().file()).orElseThrow());
+            }
+            requireNewAfter(last);
             Action action;
             try {
                 action = session.sign(key, wanted);
@@ -122,17 +123,33 @@ final class EqualActions {
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
                 return doneAlready(isKeyGone ? spent : List.of()).orElseThrow(() -> e);
             }
-            Optional<PendingFile> own = PendingFile.keepAfter(equal, home.wallet(), action, this::isEqual);
+            Optional<PendingFile> own = PendingFile.keepAfter(equal, last, home.wallet(), action, this::isEqual);
             if (own.isPresent()) {
                 return send(own.get(), spent);
             }
         }
     }
 
-    private Done send(PendingFile own, List<PendingFile> spent) throws IOException {
+    private Receipted takenUp(PendingFile earlier, Receipt receipt) {
+        home.warn("An earlier command signed the same. This one takes that action up, and signs no second.");
+        return new Receipted(earlier, receipt);
+    }
+
+    /** A command that has made an action cannot name it, so no repeat of that command passes here. */
+    private void requireNewAfter(Optional<Receipted> last) {
+        if (last.isPresent() && !isNamed(last.get().receipt())) {
+            throw refusal(last.get().file(), last.get().receipt());
+        }
+        if (last.isEmpty() && again != null && addsUp(wanted)) {
+            throw new CommandException("nothing was signed, because this folder knows of no equal action at position "
+                    + again + ", or at any other. To do it from here for the first time, leave out --again");
+        }
+    }
+
+    private Receipted send(PendingFile own, List<PendingFile> spent) throws IOException {
         Receipt receipt = Sending.receiptOf(session, own);
-        Optional<Done> earlier = receipt.outcome().succeeded() ? Optional.empty() : doneAlready(spent);
-        Done done = earlier.orElse(new Done(own, receipt));
+        Optional<Receipted> earlier = receipt.outcome().succeeded() ? Optional.empty() : doneAlready(spent);
+        Receipted done = earlier.orElse(new Receipted(own, receipt));
         for (PendingFile file : earlier.isPresent()
                 ? Stream.concat(Stream.of(own), spent.stream()).toList()
                 : spent) {
@@ -144,34 +161,32 @@ final class EqualActions {
     }
 
     /** The command's very last step: if it is killed before, its repeat must find the action. */
-    void forget(PendingFile file) {
+    static void close(Home home, Receipted done) {
         try {
-            if (addsUp()) {
-                file.removeIfAlone();
+            if (addsUp(done.file().action().operation())) {
+                done.file().close(successIn(new Fate.Applied(done.receipt())));
             } else {
-                file.remove();
+                done.file().remove();
             }
         } catch (IOException e) {
-            home.warn("the action stays in " + file.path() + ": " + Words.explain(e));
+            home.warn("the action stays in " + done.file().path() + ": " + Words.explain(e));
         }
     }
 
     /** For a command that only signs, and so must not send an earlier action either. */
     void requireNone() throws IOException {
-        for (PendingFile earlier : addsUp() ? PendingFile.find(home.wallet(), this::isEqual) : List.<PendingFile>of()) {
+        if (!addsUp(wanted)) {
+            return;
+        }
+        for (PendingFile earlier : PendingFile.find(home.wallet(), this::isEqual)) {
             Fate fate = Fate.of(session.client(), earlier.action());
             if (fate instanceof Fate.Open) {
                 throw new CommandException("nothing was signed, because an earlier command signed the same. "
                         + Words.of(fate) + " To finish it:\n  commons send " + earlier.path());
             }
-            if (fate instanceof Fate.Applied(Receipt receipt)
-                    && receipt.outcome().succeeded()) {
-                if (isNamed(receipt)) {
-                    return;
-                }
-                throw refusal(earlier, receipt);
-            }
+            earlier.close(successIn(fate));
         }
+        requireNewAfter(PendingFile.lastDone(home.wallet(), account, wanted));
     }
 
     private boolean isNamed(Receipt receipt) {
@@ -216,20 +231,23 @@ final class EqualActions {
                         + Words.of(earlier.action(), receipt)
                         + "\nIf that is the one that you meant, all is well, and its receipt comes with:\n  commons send "
                         + earlier.path()
-                        + "\nIf you mean to do the same once more, add --again " + receipt.position());
+                        + "\nIf you mean to do the same once more, add --again " + receipt.position()
+                        + (wanted instanceof Operation.Transfer
+                                ? "\nA payment with another reference is a new one too."
+                                : ""));
     }
 
     /** For when the rules refuse the new action or its key, as they do if an earlier one has done the same. */
-    private Optional<Done> doneAlready(List<PendingFile> spent) {
+    private Optional<Receipted> doneAlready(List<PendingFile> spent) {
         if (effect != Effect.SETS
                 || spent.isEmpty()
                 || !new PresentState(session, account, key.secret().publicKey()).holds(wanted)) {
             return Optional.empty();
         }
-        Optional<Done> done = spent.stream()
+        Optional<Receipted> done = spent.stream()
                 .flatMap(file ->
                         successIn(Fate.of(session.client(), file.action()))
-                                .map(receipt -> new Done(file, receipt))
+                                .map(receipt -> new Receipted(file, receipt))
                                 .stream())
                 .findFirst();
         done.ifPresent(_ -> home.say("An earlier command has done it."));

@@ -3,8 +3,8 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -150,7 +150,7 @@ final class MemberCommands {
 
         @Override
         public void perform() throws IOException {
-            Action action = HexFile.read(file, "a signed action", Action::of);
+            Action action = PendingFile.read(file);
             if (!action.verifies(sending.online().home().wallet().network().id())) {
                 throw new CommandException("the action in " + file + " is not signed for this network");
             }

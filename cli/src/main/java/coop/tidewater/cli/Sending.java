@@ -16,6 +16,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -42,10 +43,14 @@ final class Sending {
 
     /** Sends an action that is named, so its receipt is the one that was asked for, whichever command came first. */
     Outcome send(Session session, Action action) throws IOException {
+        boolean isAnothers = new PendingFile(online.home().wallet(), action).isKept();
         var pending = PendingFile.keep(online.home().wallet(), action);
         Receipt receipt = receiptOf(session, pending);
         keep(session, action, receipt);
-        pending.removeIfAlone();
+        // The repeat of a vote or the like, whose command failed, needs its file to see that it is done.
+        if (EqualActions.addsUp(action.operation()) || !isAnothers) {
+            EqualActions.close(online.home(), new PendingFile.Receipted(pending, receipt));
+        }
         return receipt.outcome();
     }
 
@@ -69,7 +74,7 @@ final class Sending {
         if (fate instanceof Fate.Applied(Receipt receipt)) {
             return receipt;
         }
-        pending.removeIfAlone();
+        pending.close(Optional.empty());
         throw new CommandException("it can no longer take a position. " + Words.of(fate)
                 + "\nThat is proved, so it is safe to repeat the command.");
     }

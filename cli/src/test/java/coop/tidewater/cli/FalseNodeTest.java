@@ -89,7 +89,7 @@ class FalseNodeTest {
         Files.writeString(network.folder.resolve("last"), HexFormat.of().formatHex(last.bytes()));
         new Terminal(network.folder).run("net", "send @last --timeout 5");
 
-        network.succeeds("pay bob 2 --as carol");
+        network.succeeds("pay bob 2 --as carol --reference " + number);
     }
 
     @Test

@@ -120,11 +120,7 @@ class InterleavedRepeatsTest {
         private final List<String> faults = new ArrayList<>();
         private final List<String> shownPositions = new ArrayList<>();
         private final Set<String> namedPositions = new HashSet<>();
-        /** Those that can be nobody's repeat: every command before them has ended, and has succeeded. */
-        private int plainlyNew;
-
         private int successes;
-        private boolean isInDoubt;
 
         Story(SmallNetwork network, int seed) {
             this.network = network;
@@ -170,10 +166,6 @@ class InterleavedRepeatsTest {
 
         private void begin(String line) {
             log.add("begins: " + line);
-            if (line.startsWith("pay") && running.isEmpty() && !isInDoubt) {
-                plainlyNew++;
-            }
-            isInDoubt |= line.startsWith("pay") && !running.isEmpty();
             var command = new Running(network, line, sent);
             running.add(command);
             reached.add(running.size() == MAX_AT_ONCE ? "three at once" : line.split(" ", 2)[0]);
@@ -195,7 +187,6 @@ class InterleavedRepeatsTest {
             if (!command.line.startsWith("pay")) {
                 return;
             }
-            isInDoubt |= result.exitCode() != 0;
             if (result.exitCode() == 0) {
                 successes++;
                 reached.add(command.line.contains("--again") ? "--again succeeded" : "a success");
@@ -215,10 +206,7 @@ class InterleavedRepeatsTest {
         void check(String statement) {
             long paid = statement.lines().filter(row -> row.contains(reference)).count();
             String story = String.join("\n", log);
-            assertThat(paid)
-                    .as(story)
-                    .isGreaterThanOrEqualTo(successes)
-                    .isLessThanOrEqualTo(plainlyNew + namedPositions.size());
+            assertThat(paid).as(story).isGreaterThanOrEqualTo(successes).isLessThanOrEqualTo(1 + namedPositions.size());
             assertThat(faults).as(story).isEmpty();
         }
 

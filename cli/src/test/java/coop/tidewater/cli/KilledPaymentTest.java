@@ -8,14 +8,12 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class KilledPaymentTest {
     private static final int KILLED = 137;
 
     @Test
-    @ExpectedToFail(value = "clients-75: it leaves what a finished one leaves", withExceptions = AssertionError.class)
     void aJobThatRetriesPaysOnceThoughTheCommandIsKilledAtItsVeryEnd(@TempDir Path folder)
             throws IOException, InterruptedException {
         try (var network = new SmallNetwork(folder)) {

@@ -70,8 +70,8 @@ class MembersTest {
         assertThat(network.succeeds("access recover phone --for alice --as bob"))
                 .contains("locked");
         network.succeeds("access recover phone --for alice --as carol");
-        while (network.succeeds("account alice").contains("locked")) {
-            network.succeeds("pay carol 1 --as bob");
+        for (int count = 0; network.succeeds("account alice").contains("locked"); count++) {
+            network.succeeds("pay carol 1 --as bob --reference " + count);
         }
         network.succeeds("pay carol 1 --as bob --node " + network.config().api());
         try (var json = URI.create("http://" + network.config().api() + "/v1/accounts/0")
@@ -81,8 +81,8 @@ class MembersTest {
                     .contains("\"" + network.wallet().key("phone").secret().publicKey() + "\"");
         }
         network.succeeds("key link phone alice");
-        network.succeeds("pay bob 1 --as phone");
-        assertThat(network.fails("pay bob 1 --as tablet")).contains("has another key");
+        network.succeeds("pay bob 1 --as phone --reference new");
+        assertThat(network.fails("pay bob 1 --as tablet --reference old")).contains("has another key");
     }
 
     private static void approvesARun(SmallNetwork network, Path folder) throws IOException {

@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.protocol.action.NewKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.AccountName;
@@ -121,14 +123,12 @@ class RepeatsTest {
     @Test
     void lastMonthsPaymentNeitherPassesForThisMonthsNorIsMadeAgainUnasked() throws IOException {
         losingItsAnswer("pay bob 100 --as alice");
+        Path named = pendingFile();
         network.skipToNextMonth();
 
         for (int retry = 0; retry < 3; retry++) {
             assertThat(network.fails("pay bob 100 --as alice")).contains("nothing new was done", "--again 1");
-            try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
-                assertThat(network.succeeds("outcome " + pending.findFirst().orElseThrow()))
-                        .contains(": done.");
-            }
+            assertThat(network.succeeds("outcome " + named)).contains(": done.");
         }
         assertThat(network.fails("pay bob 100 --as alice --sign-only")).contains("nothing was signed");
         assertThat(network.succeeds("balance alice")).contains("has 900 credits");
@@ -139,6 +139,65 @@ class RepeatsTest {
         assertThat(network.succeeds("balance alice")).contains("has 800 credits");
         network.succeeds("pay bob 100 --as alice --again 2");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
+    }
+
+    /** A command that is killed at its very end leaves what one that succeeds leaves. */
+    @Test
+    void whatHasSucceededIsNotDoneAgainUnasked() throws IOException {
+        assertThat(network.fails("pay bob 100 --as alice --again 1")).contains("leave out --again");
+        long position = 0;
+        for (String command : List.of(
+                "pay bob 100 --as alice",
+                "roster issue bob 5 --as operator0",
+                "space post 0 hello --as alice",
+                "space create Garden --as alice")) {
+            network.succeeds(command);
+            isTakenForARepeatOf(++position, command);
+            isTakenForARepeatOf(position, command + " --sign-only");
+            String onceMore = command + " --again " + position;
+            if (!command.startsWith("space create")) {
+                network.succeeds(onceMore);
+                isTakenForARepeatOf(++position, onceMore);
+            }
+        }
+        Files.writeString(network.folder.resolve("once"), network.succeeds("pay bob 7 --as alice --sign-only"));
+        network.succeeds("send @once");
+        isTakenForARepeatOf(++position, "pay bob 7 --as alice --sign-only");
+
+        new Terminal(network.folder).succeeds("dana", "key new dana");
+        String code = NewKey.forEnrolment(
+                        new Wallet(network.folder.resolve("dana")).key("dana").secret())
+                .code();
+        network.succeeds("enrol " + code + " --as steward");
+        assertThat(network.succeeds("enrol " + code + " --as steward")).contains("Position " + ++position + ":");
+
+        assertThat(network.succeeds("balance alice")).contains("has 793 credits");
+        // All that a later command has to look through.
+        assertThat(network.wallet().path().resolve("pending")).isEmptyDirectory();
+    }
+
+    @Test
+    void aPaymentIsKnownThoughNoNodeHasItsReceiptAnyMore() throws IOException {
+        losingItsAnswer("pay bob 100 --as alice");
+        sendByHand();
+        try (var forgetful = new FalseNode(asked ->
+                asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked))) {
+            isTakenForARepeatOf(1, "pay bob 100 --as alice --timeout 1 --node " + forgetful.listen());
+        }
+    }
+
+    @Test
+    void aRemovalThatIsRepeatedSucceedsOnlyWithTheBanLifted() {
+        network.succeeds("space create Garden --as bob");
+        network.succeeds("space join 1 --as alice");
+        network.succeeds("space role 1 alice moderator --as bob");
+        losingItsAnswer("space remove 1 carol --as alice");
+        losingItsAnswer("space remove 1 steward --as alice");
+        network.succeeds("space ban 1 carol --as bob");
+        network.succeeds("space role 1 alice member --as bob");
+
+        network.succeeds("space remove 1 steward --as alice");
+        assertThat(network.fails("space remove 1 carol --as alice")).contains("NOT done");
     }
 
     @Test
@@ -311,8 +370,12 @@ class RepeatsTest {
     }
 
     private void sendByHand() throws IOException {
+        network.succeeds("send " + pendingFile());
+    }
+
+    private Path pendingFile() throws IOException {
         try (Stream<Path> pending = Files.list(network.wallet().path().resolve("pending"))) {
-            network.succeeds("send " + pending.findFirst().orElseThrow());
+            return pending.findFirst().orElseThrow();
         }
     }
 

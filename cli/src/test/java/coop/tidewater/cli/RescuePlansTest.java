@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,7 +64,7 @@ class RescuePlansTest {
     private static final int[] ALL = {STALE, EMPTIED, BEST, LIAR};
     private static final int[] HONEST = {STALE, EMPTIED, BEST};
     private static final int[] BUT_THE_BEST = {STALE, EMPTIED, LIAR};
-    private static final String PAY = "pay bob 1 --as alice";
+    private static final AtomicInteger PAYMENTS = new AtomicInteger();
     private static final String POST = "TheBeansAreUp";
 
     /** Each test has a copy of it. */
@@ -87,7 +88,7 @@ class RescuePlansTest {
     static void loseADisk(@TempDir Path folder) throws IOException {
         var coops = new RescuePlansTest(folder);
         new DemoNetwork(new Wallet(folder.resolve("net")), Duration.ZERO).found(Terminal.freePorts(ALL.length));
-        coops.whileRunning(List.of(PAY), ALL);
+        coops.whileRunning(List.of(newPayment()), ALL);
         copy(folder.resolve("net"), folder.resolve("sound"));
         // A drill, which stops short of locking.
         coops.each("offer", ALL);
@@ -322,7 +323,7 @@ class RescuePlansTest {
         without = "3";
         assertThat(plan(BEST)).contains("the same one again");
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, HONEST));
-        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+        assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
     }
 
     /** The emptied node has locked, and the one honest state that leads to that restart has been shown the best disk's blocks. */
@@ -425,7 +426,7 @@ class RescuePlansTest {
         assertThat(fails("plan", EMPTIED)).contains("Have another make the plan");
         rescueBy(BEST, STALE, EMPTIED);
 
-        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+        assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
     }
 
     /** It takes a snapshot at every block. */
@@ -451,7 +452,7 @@ class RescuePlansTest {
                         "roster replace @descriptor --as operator0",
                         "roster approve 0 --as operator1",
                         "roster approve 0 --as operator2",
-                        PAY),
+                        newPayment()),
                 ALL);
         for (int id : HONEST) {
             Path before = new NetworkFolder(folder.resolve("sound")).node(id).data();
@@ -466,7 +467,7 @@ class RescuePlansTest {
         next.write(node(0).keyFile());
         Folders.delete(folder.resolve("rescue"));
         assertThat(rescueBy(HONEST)).contains("Start the node.");
-        whileRunning(List.of(PAY), HONEST);
+        whileRunning(List.of(newPayment()), HONEST);
     }
 
     @Test
@@ -492,7 +493,7 @@ class RescuePlansTest {
         Files.createDirectories(node(BEST).path().resolve("tmp"));
         Process away = node(BEST).start(256, 1);
         try {
-            whileRunning(List.of(PAY), STALE, LIAR);
+            whileRunning(List.of(newPayment()), STALE, LIAR);
         } finally {
             away.destroyForcibly().waitFor();
         }
@@ -615,7 +616,7 @@ class RescuePlansTest {
         without = "3";
         assertThat(plan(locked)).contains("the same one again");
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, HONEST));
-        whileRunning(List.of(PAY), HONEST);
+        whileRunning(List.of(newPayment()), HONEST);
     }
 
     @Test
@@ -680,7 +681,7 @@ class RescuePlansTest {
         each("sign", HONEST);
         each("finish", HONEST);
 
-        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+        assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
     }
 
     /** The liar has the certificates of all that is decided, here from a rehearsal. Its plan has those blocks, and no event. */
@@ -713,7 +714,7 @@ class RescuePlansTest {
                 .toBytes());
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
 
-        assertThat(whileRunning(List.of(PAY, "space read 0"), HONEST)).contains(POST);
+        assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {
@@ -787,6 +788,10 @@ class RescuePlansTest {
                 + (step.matches("endorse|lock|sign|finish") ? " --plan " + plan : "")
                 + (step.equals("endorse") ? " --epoch " + epoch : "")
                 + (step.matches("plan|endorse") && !without.isEmpty() ? " --without " + without : "");
+    }
+
+    private static String newPayment() {
+        return "pay bob 1 --as alice --reference " + PAYMENTS.incrementAndGet();
     }
 
     /** Returns what the last command said. */

@@ -66,14 +66,15 @@ class WalletTest {
                 Callable<Optional<PendingFile>> keep = () -> {
                     Action action = Action.sign(Hash.ZERO, 0, key, numbers.getAndIncrement(), payment);
                     together.await();
-                    return PendingFile.keepAfter(List.of(), wallet, action, each -> PendingFile.asksFor(each, payment));
+                    return PendingFile.keepAfter(
+                            List.of(), Optional.empty(), wallet, action, each -> PendingFile.asksFor(each, payment));
                 };
                 List<PendingFile> kept = commands.invokeAll(Collections.nCopies(2, keep)).stream()
                         .map(Future::resultNow)
                         .flatMap(Optional::stream)
                         .toList();
                 assertThat(kept).hasSize(1);
-                kept.getFirst().removeIfAlone();
+                kept.getFirst().close(Optional.empty());
                 assertThat(kept.getFirst().path()).exists();
             }
         }
