@@ -111,6 +111,7 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
       },
       votes: [{ voter: 0n, motion: { kind: "revoke", key: labelledHash("another device") }, laterKey: undefined }],
       pending: { vote: 0n, due: TIME + 60_000n },
+      pause: { vote: 0n, left: 20_000n },
       mandates: [{ kind: "monthly", key: KEY.publicKey, name: "Rent", recipient: 2n, amount: 450n, nextMonth: 684n }],
     },
     wards: [3n, 300n],

@@ -158,7 +158,7 @@ function role(r) {
 
 const access = (r) => ({
   otherKeys: r.list(hash), board: board(r), votes: r.list(() => ({ voter: r.varint(), motion: motion(r), laterKey: r.optional(hash) })),
-  pending: r.optional(() => ({ vote: r.varint(), due: r.varint() })), mandates: r.list(mandate),
+  pending: r.optional(() => ({ vote: r.varint(), due: r.varint() })), pause: r.optional(() => ({ vote: r.varint(), left: r.varint() })), mandates: r.list(mandate),
 });
 
 function account(r) {

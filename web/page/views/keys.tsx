@@ -30,7 +30,7 @@ import {
   wholeNumber,
 } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { boardWords, keyWords, motionWords, when } from "../words.ts";
+import { boardWords, keyWords, motionWords, span, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
 import { ApproveRun, MandateList, SetUpMonthly } from "./mandates.tsx";
 
@@ -210,7 +210,7 @@ function Trustees({ session, account, access }: Props) {
 }
 
 function Votes({ session, account, access }: Props) {
-  const { keys, board, votes, pending } = access;
+  const { keys, board, votes, pending, pause } = access;
   const isFormer = session.isFormerTrusteeIn(access);
   const voter = isFormer
     ? BigInt(keys.length + board.trustees.findIndex((trustee) => trustee.account === session.account))
@@ -254,6 +254,12 @@ function Votes({ session, account, access }: Props) {
       {pending && (
         <p class="waiting">
           Unless the votes change, it will {motionWords(pending.motion)} at {when(pending.due)}.
+        </p>
+      )}
+      {pause && (
+        <p class="bad">
+          A guardian’s key is in doubt. Once none is, it will {motionWords(pause.motion)} within{" "}
+          {span(Number(pause.left))}, even if that is sooner.
         </p>
       )}
       {voter !== undefined && (

@@ -33,6 +33,10 @@ public final class AccessWords {
         access.pending()
                 .ifPresent(pending -> lines.add("at " + Words.time(pending.dueMillis()) + " it will "
                         + of(access.pendingMotion().orElseThrow()) + ", unless the votes change"));
+        access.pause()
+                .ifPresent(pause -> lines.add("a guardian's key is in doubt. Once none is, it will "
+                        + of(access.pausedMotion().orElseThrow()) + " within " + Math.ceilDiv(pause.leftMillis(), 1000)
+                        + " s, even if that is sooner"));
         if (access.isLocked()) {
             lines.add("locked: it can be paid, but its keys can only vote");
         }
