@@ -79,12 +79,20 @@ test("a run that cannot go on says how much is paid, and a rent is not set up tw
   browser,
   network,
 }) => {
+  const bob = await Person.arrive(browser, network, { key: "bob" });
+  const review = async () => {
+    await bob.unfold("Set up a monthly payment");
+    await bob.submit({ "What it is": "Rent", "Who collects it": "2-92", "Each month": "300" }, "Review it");
+  };
+  await review();
+  await expect(bob.page.getByText("They may collect")).toBeVisible();
   await network.commons("mandate", "monthly", "Rent", "carol", "300", "--as", "bob");
   await network.commons("mandate", "collect", "bob", "--as", "carol");
   await network.commons("mandate", "cancel", "Rent", "--as", "bob");
-  const bob = await Person.arrive(browser, network, { key: "bob" });
-  await bob.unfold("Set up a monthly payment");
-  await bob.submit({ "What it is": "Rent", "Who collects it": "2-92", "Each month": "300" }, "Review it");
+  await bob.press("Allow it");
+  await expect(bob.page.getByRole("alert")).toContainText("already");
+  await bob.page.reload();
+  await review();
   await expect(bob.page.getByRole("alert")).toContainText("in this month already");
 
   const alice = network.member("alice");

@@ -130,6 +130,12 @@ final class EqualActions {
         }
     }
 
+    /** For a command that must sign nothing. */
+    Receipted takeUp(String otherwise) throws IOException {
+        return doneAlready(PendingFile.find(home.wallet(), this::isEqual))
+                .orElseThrow(() -> new CommandException(otherwise));
+    }
+
     private Receipted takenUp(PendingFile earlier, Receipt receipt) {
         home.warn("An earlier command signed the same. This one takes that action up, and signs no second.");
         return new Receipted(earlier, receipt);

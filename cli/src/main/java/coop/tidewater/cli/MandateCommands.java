@@ -53,20 +53,24 @@ final class MandateCommands {
                 payee,
                 amount,
                 Mandate.Monthly.number(
-                        from == null ? thisMonthIfUnpaid(voting.ward(), normal, payee, session) : from))));
+                        from == null ? thisMonthIfUnpaid(voting, normal, payee, session) : from))));
     }
 
     /** A mandate that has ended, as with a change of key, leaves no trace but its lines. A new one would collect that month again. */
-    private static YearMonth thisMonthIfUnpaid(long payer, String name, long payee, Session session) {
+    private static YearMonth thisMonthIfUnpaid(Voting voting, String name, long payee, Session session) {
+        long payer = voting.ward();
         Reading<Account> present = session.read(new Query.OfAccount(payer));
         YearMonth month = YearMonth.from(
                 Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
-        // While it stands, the ledger refuses a second, and this command may be the repeat of the one that granted it.
         boolean stands = present.value()
                 .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
                 .isPresent();
-        if (!stands
-                && Statement.of(session.client(), payer, Statement.Period.of(month), present)
+        if (stands) {
+            // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and has ended.
+            voting.acting()
+                    .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
+                            + Words.harmless(name) + "\" already");
+        } else if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
                         .entries()
                         .map(Statement.Entry::line)
                         .anyMatch(line -> line.flow() == StatementLine.Flow.PAID

@@ -301,6 +301,22 @@ class RepeatsTest {
     }
 
     @Test
+    void norIfTheOldOneEndsWhileTheCommandRuns() {
+        network.succeeds("mandate monthly Rent bob 300 --as alice");
+        network.succeeds("mandate collect alice --as bob");
+        var isFirst = new AtomicBoolean(true);
+        try (var behind = new FalseNode(asked -> {
+            if (asked.request() instanceof Request.Submit && isFirst.getAndSet(false)) {
+                network.succeeds("mandate cancel Rent --as alice");
+            }
+            return network.ask(asked);
+        })) {
+            assertThat(network.fails("mandate monthly Rent bob 300 --as alice --timeout 120 --node " + behind.listen()))
+                    .contains("nothing was sent");
+        }
+    }
+
+    @Test
     void aPaymentIsMadeOnceThoughAnotherOfTheAccountsKeysRepeatsIt() throws IOException {
         network.succeeds("key new laptop");
         network.succeeds("key add laptop --as alice");
