@@ -162,6 +162,20 @@ class AccessTest {
     }
 
     @Test
+    void andCanDoSoWithAsManyVotesOpenAsAreAllowed() {
+        own(PHONE, vote(new Motion.Appoint(Board.ofOfficers(trustees(5, 6, 7), 2))));
+        for (int count = 0; count <= 4; count++) {
+            var run = new PaymentRun("run " + count, List.of(new Operation.Transfer(1, 10)));
+            assertThat(trustee(5, vote(new Motion.Grant(new Mandate.ForRun(PHONE.publicKey(), run.id(), 10)))))
+                    .contains(count < 4 ? Verdict.DONE : Verdict.UNFIT_CHANGE);
+        }
+
+        assertThat(trustee(5, vote(Motion.HALT))).contains(Verdict.DONE);
+        assertThat(trustee(5, recover(FRESH))).contains(Verdict.DONE);
+        assertThat(trustee(5, recover(STOLEN))).contains(Verdict.UNFIT_CHANGE);
+    }
+
+    @Test
     void aGuardianWhoComesLateLocksNothing() {
         appointGuardians(5, 6, 7);
         trustee(5, recover(FRESH));
