@@ -13,4 +13,4 @@ A ward may lose keys by that, so the delays that rested on those stop too. A sto
 and the long run of the first checks that it reaches it.
 The tester's script holds on four real nodes now.
 
-**Cost.** A rule changes. Such a vote reads the guardian's wards, and the wards of those whose delays start: by arithmetic some 64,000 accounts at the very worst, for somebody who has set up that many. That was not measured.
+**Cost.** A rule changes. Such a vote reads the guardian's wards, and the wards of those whose delays start: by arithmetic some 64,000 accounts at the very worst, for somebody who has set up that many. That was not measured, and was [ledger-17](ledger-17-votes-that-count-many-wards.md).

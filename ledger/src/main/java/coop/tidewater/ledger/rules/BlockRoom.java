@@ -24,4 +24,10 @@ final class BlockRoom {
         usedByCoop.merge(coop, count, Integer::sum);
         left -= count;
     }
+
+    /** For a count that is known only afterwards. If it is too high it ends that co-op's part, but leaves the others theirs. */
+    void useUnforeseen(int count, int coop) {
+        usedByCoop.merge(coop, count, Integer::sum);
+        left -= Math.min(count, left / 2);
+    }
 }
