@@ -5,7 +5,7 @@ import { appendFileSync, existsSync, readFileSync, writeFileSync } from "node:fs
 import { createServer, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { expect } from "@playwright/test";
+import { expect, type Route } from "@playwright/test";
 import { type Network, test } from "./network.ts";
 import { Person } from "./person.ts";
 import { Relay } from "./relay.ts";
@@ -111,4 +111,13 @@ test("a host's files are compared with the published hash, and a false page does
   await expect(network.commons("page", "check", url)).rejects.toThrow(/suggests network 0000/);
   appendFileSync(join(folder, "worker.js"), " ");
   await expect(network.commons("page", "check", url)).rejects.toThrow(/NOT the published one.*\[worker.js]/);
+});
+
+test("a host's offer that comes late still fills in what the member has not", async ({ page, network }) => {
+  const asked = new Promise<Route>((resolve) => page.route("**/v1/nodes", resolve));
+  await page.goto(String(network.urls[0]), { waitUntil: "commit" });
+  await page.getByLabel("Nodes to ask").fill("my own");
+  await (await asked).continue();
+  await expect(page.getByLabel("Network id")).toHaveValue(network.id);
+  await expect(page.getByLabel("Nodes to ask")).toHaveValue("my own");
 });
