@@ -25,6 +25,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,35 +53,39 @@ final class MandateCommands {
                 normal,
                 payee,
                 amount,
-                Mandate.Monthly.number(
-                        from == null ? thisMonthIfUnpaid(voting, normal, payee, session) : from))));
+                Mandate.Monthly.number(firstMonth(voting, Optional.ofNullable(from), normal, payee, session)))));
     }
 
     /** A mandate that has ended, as with a change of key, leaves no trace but its lines. A new one would collect that month again. */
-    private static YearMonth thisMonthIfUnpaid(Voting voting, String name, long payee, Session session) {
+    private static YearMonth firstMonth(
+            Voting voting, Optional<YearMonth> from, String name, long payee, Session session) {
         long payer = voting.ward();
         Reading<Account> present = session.read(new Query.OfAccount(payer));
         YearMonth month = YearMonth.from(
                 Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
+        if (from.filter(named -> !named.isBefore(month)).isPresent()) {
+            return from.get();
+        }
         boolean stands = present.value()
                 .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
                 .isPresent();
         if (stands) {
-            // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and has ended.
+            // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and
+            // has ended.
             voting.acting()
                     .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
                             + Words.harmless(name) + "\" already");
         } else if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                        .entries()
-                        .map(Statement.Entry::line)
-                        .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
-                                && line.counterparty() == payee
-                                && line.reference().equals(name))) {
+                .entries()
+                .map(Statement.Entry::line)
+                .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
+                        && line.counterparty() == payee
+                        && line.reference().equals(name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
                     + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
                     + ", or --from " + month + " to pay for this month once more");
         }
-        return month;
+        return from.orElse(month);
     }
 
     @Command(

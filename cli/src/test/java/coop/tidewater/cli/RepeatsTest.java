@@ -1,10 +1,10 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.protocol.action.NewKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
@@ -180,8 +180,8 @@ class RepeatsTest {
     void aPaymentIsKnownThoughNoNodeHasItsReceiptAnyMore() throws IOException {
         losingItsAnswer("pay bob 100 --as alice");
         sendByHand();
-        try (var forgetful = new FalseNode(asked ->
-                asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked))) {
+        try (var forgetful =
+                new FalseNode(asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked))) {
             isTakenForARepeatOf(1, "pay bob 100 --as alice --timeout 1 --node " + forgetful.listen());
         }
     }
@@ -212,8 +212,11 @@ class RepeatsTest {
     @Test
     void andThoughTheAnswerToTheRepeatWasLostToo() {
         losingItsAnswer("mandate monthly Rent bob 300 --as alice");
-        losingItsAnswer("mandate monthly Rent bob 300 --as alice");
         assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice")).doesNotContain("NOT done");
+
+        losingItsAnswer("mandate cancel Rent --as alice");
+        losingItsAnswer("mandate cancel Rent --as alice");
+        assertThat(network.succeeds("mandate cancel Rent --as alice")).doesNotContain("NOT done");
     }
 
     @Test
@@ -296,6 +299,7 @@ class RepeatsTest {
         network.succeeds("key rotate phone --as alice");
 
         assertThat(network.fails("mandate monthly Rent bob 300 --as phone")).contains("already", "--from");
+        assertThat(network.fails("mandate monthly Rent bob 300 --as phone --from 2020-01")).contains("already", "--from");
         network.succeeds("mandate collect alice --as bob");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
