@@ -1,9 +1,9 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.cli.user.PendingFile.Receipted;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PendingFile;
+import coop.tidewater.cli.user.PendingFile.Receipted;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
@@ -87,7 +87,8 @@ final class EqualActions {
 
     /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
     private boolean isEqual(Action action) {
-        return PendingFile.asksFor(action, wanted) && (hasSameKey(action) || (action.signer() == account && addsUp(wanted)));
+        return PendingFile.asksFor(action, wanted)
+                && (hasSameKey(action) || (action.signer() == account && addsUp(wanted)));
     }
 
     private boolean hasSameKey(Action action) {
@@ -110,7 +111,9 @@ final class EqualActions {
                 }
             }
             Optional<Receipted> last = PendingFile.lastDone(home.wallet(), account, wanted);
-            if (effect == Effect.LASTS && last.isPresent() && !isNamed(last.get().receipt())) {
+            if (effect == Effect.LASTS
+                    && last.isPresent()
+                    && !isNamed(last.get().receipt())) {
                 // Its receipt is saved with the rosters of its time, which come with a node's answer.
                 return takenUp(last.get().file(), successOf(last.get().file()).orElseThrow());
             }
@@ -201,11 +204,15 @@ final class EqualActions {
 
     /** Sends it, if it is still open. Empty if it is proved to be of no account any more. */
     private Optional<Receipt> successOf(PendingFile earlier) {
-        Action action = earlier.action();
-        if (effect == Effect.SETS && isClosed(action)) {
-            return Optional.empty();
+        if (effect != Effect.SETS) {
+            return successIn(fateOf(earlier));
         }
-        return successIn(fateOf(earlier)).filter(receipt -> effect != Effect.SETS || isRecent(receipt));
+        // A node that lags may call it open, though it was done and has been undone. So its receipt shows nothing about
+        // now.
+        if (!isClosed(earlier.action())) {
+            fateOf(earlier);
+        }
+        return Optional.empty();
     }
 
     private Fate fateOf(PendingFile earlier) {
@@ -237,10 +244,9 @@ final class EqualActions {
                         + Words.of(earlier.action(), receipt)
                         + "\nIf that is the one that you meant, all is well, and its receipt comes with:\n  commons send "
                         + earlier.path()
-                        + "\nIf you mean to do the same once more, add --again " + receipt.position()
-                        + (wanted instanceof Operation.Transfer
-                                ? "\nA payment with another reference is a new one too."
-                                : ""));
+                        + "\nIf you mean to do the same once more, "
+                        + (wanted instanceof Operation.Transfer ? "give another reference, or " : "")
+                        + "add --again " + receipt.position());
     }
 
     /** For when the rules refuse the new action or its key, as they do if an earlier one has done the same. */
@@ -266,10 +272,5 @@ final class EqualActions {
                 || now.value()
                         .filter(signer -> signer.use() != UsedNumbers.Use.FREE)
                         .isPresent();
-    }
-
-    private boolean isRecent(Receipt receipt) {
-        long now = Math.max(System.currentTimeMillis(), session.client().clock().newestBlockMillis());
-        return now - receipt.block().header().timeMillis() <= PendingFile.REPEATS_WITHIN.toMillis();
     }
 }

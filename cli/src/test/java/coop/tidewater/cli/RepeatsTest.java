@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.proof.Query;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
@@ -118,6 +120,32 @@ class RepeatsTest {
         String said = network.succeeds("access halt --for alice --as bob");
 
         assertThat(network.succeeds("account alice")).as("after: %s", said).contains("locked");
+    }
+
+    @Test
+    void andThoughANodeThatLagsCallsThatOneOpen() throws IOException, InterruptedException {
+        network.succeeds("access guardians bob carol --as alice");
+        var isFree = new Query.OfNumber(1, 0);
+        var oldAnswers = new ArrayList<byte[]>();
+        for (int tag = 0; tag < 10; tag++) {
+            oldAnswers.add(network.ask(new Request.Tagged(tag, new Request.Read(isFree, 0))));
+        }
+        losingItsAnswer("access halt --for alice --as bob");
+        var elsewhere = new Wallet(network.folder.resolve("elsewhere"));
+        elsewhere.save(network.wallet().network());
+        elsewhere.link(network.wallet().key("bob"), 1);
+        new Terminal(network.folder)
+                .succeeds("elsewhere", "access withdraw --for 0-98 --as bob --node " + network.config().api());
+
+        var isFirst = new AtomicBoolean(true);
+        try (var lagging = new FalseNode(asked ->
+                asked.request() instanceof Request.Read read && read.query().equals(isFree) && isFirst.getAndSet(false)
+                        ? oldAnswers.get((int) asked.tag())
+                        : network.ask(asked))) {
+            assertThat(network.succeeds("access halt --for alice --as bob --timeout 120 --node " + lagging.listen()))
+                    .contains("locked");
+        }
+        assertThat(isFirst).isFalse();
     }
 
     @Test
