@@ -1,7 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.proof.Query;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
@@ -10,10 +8,12 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -135,7 +135,10 @@ class RepeatsTest {
         elsewhere.save(network.wallet().network());
         elsewhere.link(network.wallet().key("bob"), 1);
         new Terminal(network.folder)
-                .succeeds("elsewhere", "access withdraw --for 0-98 --as bob --node " + network.config().api());
+                .succeeds(
+                        "elsewhere",
+                        "access withdraw --for 0-98 --as bob --node "
+                                + network.config().api());
 
         var isFirst = new AtomicBoolean(true);
         try (var lagging = new FalseNode(asked ->
@@ -235,6 +238,9 @@ class RepeatsTest {
             losingItsAnswer(vote + " --as alice");
             network.succeeds(vote + " --as alice");
         }
+        losingItsAnswer("access guardians carol steward --as bob");
+        assertThat(network.succeeds("access guardians carol steward --as bob"))
+                .doesNotContain("unless the votes change");
     }
 
     @Test
@@ -327,7 +333,8 @@ class RepeatsTest {
         network.succeeds("key rotate phone --as alice");
 
         assertThat(network.fails("mandate monthly Rent bob 300 --as phone")).contains("already", "--from");
-        assertThat(network.fails("mandate monthly Rent bob 300 --as phone --from 2020-01")).contains("already", "--from");
+        assertThat(network.fails("mandate monthly Rent bob 300 --as phone --from 2020-01"))
+                .contains("already", "--from");
         network.succeeds("mandate collect alice --as bob");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }

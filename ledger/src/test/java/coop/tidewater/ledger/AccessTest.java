@@ -176,6 +176,20 @@ class AccessTest {
     }
 
     @Test
+    void anOwnerWhoAsksAgainForWhatIsSoOpensNoVote() {
+        appointGuardians(5, 6, 7);
+
+        Board present = account().accessAt(town.nowMillis()).board();
+        assertThat(own(PHONE, vote(new Motion.Appoint(present)))).contains(Verdict.UNFIT_CHANGE);
+        assertThat(own(PHONE, recover(PHONE))).contains(Verdict.UNFIT_CHANGE);
+
+        trustee(5, recover(FRESH));
+        trustee(6, recover(FRESH));
+        town.pass(DELAY.toMillis());
+        assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
+    }
+
+    @Test
     void aGuardianWhoComesLateLocksNothing() {
         appointGuardians(5, 6, 7);
         trustee(5, recover(FRESH));
