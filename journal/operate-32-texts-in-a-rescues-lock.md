@@ -8,7 +8,7 @@ Found by a tester. Twins: [storage-21](storage-21-erased-texts-stay.md) and hist
 
 **Fix.** A running node removes the lock once its ledger has left that epoch (`LockSweeper`). The manual says to delete the shared folder, which no node can do.
 
-**Test.** `RescuePlansTest.noTextStaysInALockThatBindsNoMore`.
+**Test.** `RescuePlansTest.noTextStaysInALockThatBindsNoMore`, which was seen to fail without the fix.
 
 **The first case again.** On real processes no file of any node held the text 28 hours after its erasure.
 

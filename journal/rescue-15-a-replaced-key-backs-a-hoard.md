@@ -8,6 +8,6 @@ Found while writing the test that the check of a peer's key in `AncestorSync` la
 
 **Fix.** The list is heard only from the seat's key too.
 
-**Tests.** `AvailabilityTest.norIsItsListHeard`, which was seen to fail without the fix, and is the first case. `butAKeyThatIsNotItsSeatsBacksNothing` is for `Held`.
+**Tests.** `AvailabilityTest.norIsItsListHeard`, which was seen to fail without the fix, and is the first case. `butAKeyThatIsNotItsSeatsBacksNothing` is for `Held`, and fails without that check.
 
 **Cost.** None.
