@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -22,6 +23,10 @@ final class Lane {
     private final Destination destination;
     private final Runnable afterTurn;
     private final Queue<Ticket> queue = new ArrayDeque<>(1);
+
+    /** They have had their wait already, outside the lane. */
+    private final Queue<Ticket> overdue = new ArrayDeque<>(0);
+
     private int turns;
     private int inTurns;
 
@@ -33,16 +38,24 @@ final class Lane {
     }
 
     int size() {
-        return queue.size();
+        return overdue.size() + queue.size();
+    }
+
+    /** How long the oldest has waited for its turn. */
+    long waitedMillis() {
+        return queue.isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(
+                        System.nanoTime() - queue.element().arrivalNanos());
     }
 
     /** Those too whose turn has been asked for, and has not ended. */
     int unserved() {
-        return queue.size() + inTurns;
+        return size() + inTurns;
     }
 
     void add(Ticket ticket) {
-        queue.add(ticket);
+        (ticket.isOverdue() ? overdue : queue).add(ticket);
     }
 
     void askForTurn() {
@@ -51,10 +64,10 @@ final class Lane {
 
     /** For work that mostly waits, several at once. */
     void askForTurns(int atOnce) {
-        while (!queue.isEmpty() && turns < Math.max(atOnce, isBusyHub() ? destination.turnsAtOnce() : 1)) {
+        while (size() > 0 && turns < Math.max(atOnce, isBusyHub() ? destination.turnsAtOnce() : 1)) {
             var turn = new ArrayList<Ticket>();
-            while (!queue.isEmpty() && turn.size() < destination.requestsPerTurn()) {
-                turn.add(queue.remove());
+            while (size() > 0 && turn.size() < destination.requestsPerTurn()) {
+                turn.add((overdue.isEmpty() ? queue : overdue).remove());
             }
             turns++;
             inTurns += turn.size();
@@ -75,10 +88,11 @@ final class Lane {
 
     /** Turns are charged when they end, so a stranger with several would have had them all before it owed anything. */
     private boolean isBusyHub() {
-        return queue.size() >= destination.requestsPerTurn() && source.rank() == Source.Rank.HUB;
+        return size() >= destination.requestsPerTurn() && source.rank() == Source.Rank.HUB;
     }
 
     void clear() {
+        overdue.clear();
         queue.clear();
     }
 }

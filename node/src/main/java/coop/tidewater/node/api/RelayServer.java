@@ -59,7 +59,7 @@ final class RelayServer {
         /** Once the share is spent, the first request is refused and the rest are not read: the peer then turns to another. */
         void ask(Decoder in) {
             for (boolean hasRoom = true; hasRoom && in.remaining() > 0; ) {
-                var ticket = services.newTicket(this, peer, in.varint(), Request.decode(in), System.nanoTime());
+                var ticket = services.newTicket(this, peer, 0, in.varint(), Request.decode(in), System.nanoTime());
                 hasRoom = share.hasRoom()
                         && actions.size() + reads.size() < MAX_QUEUED
                         && Relay.isRelayable(ticket.request());

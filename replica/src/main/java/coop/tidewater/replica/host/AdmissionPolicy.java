@@ -45,6 +45,11 @@ public record AdmissionPolicy(
         return Submission.TAKEN;
     }
 
+    /** The same, for a sender whose first copies wait so long. */
+    public AdmissionPolicy waitingAtLeast(long millis) {
+        return millis <= patienceMillis ? this : new AdmissionPolicy(node, millis, coops, accounts);
+    }
+
     /** The same, unless the node as a whole has a reason to refuse. */
     public AdmissionPolicy unless(Submission state) {
         return state == Submission.TAKEN ? this : new AdmissionPolicy(state, patienceMillis, coops, accounts);

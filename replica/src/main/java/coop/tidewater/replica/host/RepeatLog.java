@@ -20,15 +20,14 @@ public final class RepeatLog {
     private static final int TIME_MASK = (1 << 12) - 1;
 
     private static final int TICK_MILLIS = 250;
-    private static final long MOST_BYTES = 16 << 20;
+    private static final int MOST_BYTES = 16 << 20;
 
     private final int places;
     private final long salt;
     private int[] entries = {};
 
     public RepeatLog(long memoryBytes, long salt) {
-        this.places = (int)
-                Long.highestOneBit(Math.clamp(memoryBytes / Integer.BYTES, PLACES_PER_ROW, MOST_BYTES / Integer.BYTES));
+        this.places = Math.clamp(memoryBytes / Integer.BYTES, PLACES_PER_ROW, MOST_BYTES / Integer.BYTES);
         this.salt = salt;
     }
 
@@ -44,7 +43,7 @@ public final class RepeatLog {
         Hash hash = Hash.of(new Encoder(action.bytes().length + Long.BYTES)
                 .fixed64(salt ^ sender)
                 .raw(action.bytes()));
-        int row = (int) hash.first() & (places - PLACES_PER_ROW);
+        int row = Math.floorMod(hash.first() / PLACES_PER_ROW, places / PLACES_PER_ROW) * PLACES_PER_ROW;
         int mark = ((int) hash.second() | Integer.MIN_VALUE) & ~TIME_MASK;
         int now = (int) (nowMillis / TICK_MILLIS) & TIME_MASK;
         for (int place = row; place < row + PLACES_PER_ROW; place++) {
