@@ -1,6 +1,6 @@
 # 491. The loads, run again
 
-Every run of `bench` that was made while known-4 and load-10 were mended. **The full overload has not been run since, and `long-run.json` has not passed.**
+Every run of `bench` that was made while known-4 and load-10 were mended. [Journal 492](492-the-loads-a-third-time.md) has the later ones.
 
 ## Before
 
@@ -29,7 +29,7 @@ In all but the recruits' and `disks.json` the runner said that it had put retrie
 **The long run was starved.** After nine minutes each of the five nodes that had run throughout had had 500 s of processor time, and its threads had waited 2,800 s for more. The runner sent first copies 24 s late at the median.
 The network ordered 11 million actions of 18, so this was a quarter of an hour of overload, in which the queue grew longer than the clients' patience. What it does show: the runner lived, in a heap of 8 GB,
 to the end of its checks; the archives got everything once the load had ended; and 589 of P8's 1,000 receipts came from them. P6 failed because the killed node served again only as the load drained.
-That happens in any overload that lasts, and is open as [load-13](load-13-a-return-into-an-overload.md).
+That happened in any overload that lasted, and is [load-13](load-13-a-return-into-an-overload.md).
 
 **The first `crashes.json`** was an overload too, and gave up only members whose first node a fault had hit. The runner had put off 4.8 million retries, theirs among them, which was a fault of its new bound.
 That was mended before the second run. Since the heap changed too, and the machine's load, one run of each does not prove that this was the whole cause.

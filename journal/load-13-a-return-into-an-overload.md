@@ -1,14 +1,20 @@
-# load-13: a node that returns into an overload does not catch up until it ends
+# load-13: a node that returned into an overload did not catch up until it ended
 
-Open. A lead from a review, and then seen in `long-run.json` on a starved machine ([491](491-the-loads-run-again.md)).
+A lead from a review, and then seen in `long-run.json` on a starved machine ([491](491-the-loads-run-again.md)).
 
 **How it showed.** The node that had been killed stayed some hundreds of blocks behind for eleven minutes, and served again as the load drained. The runner, which waits 300 s after the last fault, called P6 broken.
 No answer was wrong, and the node reached the final position.
 
-**Cause.** In an overload the network goes as fast as its ledgers can apply. A node that is no quicker than the others then gains nothing by replaying. It takes a snapshot only once that skips 2.5 million actions.
+**Cause.** In an overload the network goes as fast as its ledgers can apply. A node that is no quicker than the others then gains nothing by replaying.
 Meanwhile it signs no blocks, so the network has one fault less to spare, or must wait for it.
 
-**No fix was built.** The others could leave it time, but then one liar could slow every overload by saying that it is behind. It could take a snapshot sooner, but must then fetch the blocks that it skipped:
-in the same run that took a wiped node almost five minutes.
+**What cannot cure it.** A snapshot leaves the node as far behind as it took to fetch and load. Taking no new work spares its processor, but not its ledger's one thread. Only the others can make the time.
 
-**Test.** `ReturnIntoAnOverloadTest.andIfTheyHaveNone`, expected to fail. Its control, with time to spare, catches up in seven seconds.
+**Fix.** While a seated peer that was over 32 blocks behind is replaying, and until it is within 8, a node signs each block no sooner than a ledger would that takes two thirds longer (`SharePacer`). The release windows follow
+that lag as any other, so the queue stays in the backlogs, where it is fair. A ledger that works under three fifths of the time is never held up.
+
+**Tests.** `ReturnIntoAnOverloadTest.andIfTheyHaveNone` passes unchanged, and was seen to fail with the slowdown set to 1. The node is then still 62 blocks behind 18 s after it came back; now it is within 2 after 15 s.
+`SharePacerTest` has the bounds. [Journal 492](492-the-loads-a-third-time.md) has the runs on real nodes.
+
+**Cost.** Where the ledger's thread is the limit, up to two fifths of the goodput while a node catches up. In that test the p99 is 23 s, and was 14. One liar that pretends to replay, or one node that is too slow ever to catch up,
+can have that cost paid for as long as such an overload lasts. A node with less than three fifths of the others' speed still stays behind until the load falls.
