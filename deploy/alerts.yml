@@ -85,11 +85,11 @@ groups:
           summary: "The node spends a quarter of its time collecting garbage. Raise -Xmx."
 
       - alert: CommonsQuotaNearlySpent
-        expr: commons_quota_used_bytes / commons_quota_limit_bytes > 0.9
+        expr: commons_quota_used_bytes / commons_quota_limit_bytes > 0.85
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "A co-op has used nine tenths of a quota. 'commons status' names its heaviest account; 'commons roster budget' proposes more."
+          summary: "A co-op has used 85% of a quota, and the last eighth is only for modest accounts. 'commons status' names its heaviest account; 'commons roster budget' proposes more."
 
       - alert: CommonsProposalAwaitsYou
         expr: commons_proposal_approvals_lacking{approved_here="false"} > 0

@@ -38,8 +38,9 @@ public final class FullQuotas {
             long roomBytes = budget.memory().bytes() - coops.get(id).usage().of(Quota.MEMORY);
             Account filler = Account.member(keys.apply(0), id, 0).withUsed(used);
             LongStream.range(0, roomBytes / Prices.ACCOUNT_BYTES).forEach(_ -> founding.addAccount(filler));
-            // The workload's own joins come on top of a full budget, as if a tenth more had been voted.
-            founding.setBudget(id, budget.withMemoryBytes(budget.memory().bytes() * 11 / 10));
+            // The workload's own joins come on top of a full budget, as if a quarter more had been voted. An eighth of
+            // that is only for modest accounts.
+            founding.setBudget(id, budget.withMemoryBytes(budget.memory().bytes() * 5 / 4));
         }
     }
 

@@ -119,18 +119,18 @@ class ShippedQuotasTest {
                 where + "a member whose joins all fail",
                 10 * joins * ACTION_BYTES / workload.members(),
                 budget.ofAccount(Quota.FAILURES));
-        fits(where + "business", (treasury + hotSender + admin + others) * ACTION_BYTES, budget.business());
+        fits(where + "business", (treasury + hotSender + admin + others) * ACTION_BYTES, unkept(budget.business()));
         fits(where + "posts and joins", share * personalBytes, budget.personal());
         fits(where + "posts, with no archive", 2 * share * personalBytes, budget.posts());
         fits(
                 where + "history, with no archive",
                 (treasury + hotSender + admin + others + share * joins) * ACTION_BYTES,
-                budget.history());
+                unkept(budget.history()));
         fits(where + "failures, if all joins fail", share * joins * ACTION_BYTES, budget.ofCoop(Quota.FAILURES));
         fits(
                 where + "memory, with three accounts' pages",
                 heldBytes + 3 * Charge.maxPages(budget) * Prices.NUMBER_PAGE_BYTES,
-                budget.memory());
+                unkept(budget.memory()));
     }
 
     /** If a random half of a backlog is ordered, every fourth number begins a range. Half a page holds a quarter as many as bytes. */
@@ -189,6 +189,11 @@ class ShippedQuotasTest {
                     .isGreaterThan(3 * budget.posts().bytes() / postBytes);
         }
         assertThat(allBytes).isLessThan(360_000_000_000L);
+    }
+
+    /** What the treasury and other busy accounts can count on. */
+    private static Limit unkept(Limit limit) {
+        return new Limit(limit.bytes() - limit.keptBytes(), 0);
     }
 
     private static void fits(String what, double bytes, Limit limit) {

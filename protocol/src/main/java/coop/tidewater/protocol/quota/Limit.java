@@ -32,6 +32,11 @@ public record Limit(long bytes, long refillBytesPerHour) {
         return refillBytesPerHour == 0 ? 0 : Math.ceilDiv(excessBytes * HOUR_SECONDS, refillBytesPerHour);
     }
 
+    /** The part of a co-op's limit that only its modest accounts may use. */
+    public long keptBytes() {
+        return bytes / 8;
+    }
+
     public long percentUsedBy(long usedBytes) {
         return 100 * usedBytes / Math.max(1, bytes);
     }

@@ -1,0 +1,15 @@
+# load-15: a steward, or many members, can spend their own co-op's budget
+
+Open. It is what [load-14](load-14-a-few-members-spend-the-coops-budget.md) leaves.
+
+**How it shows.** A steward enrols accounts until its co-op's memory is full. Its members are then told `over-quota` for a new space, a role, a guardian or a pay run. Its recruits, or some dozens of members, can likewise spend what is kept of the
+allowances, and stop the co-op's posts. By the same rules a few members can still stop its pay runs, since a treasury is no modest account.
+Keys, votes and a few payments a day go on, from each account's reserve. No other co-op is touched, and no answer is wrong.
+
+**Cause.** The nodes' heap and disks bound the sum of the budgets, and the ledger cannot tell a recruit from a member.
+
+**No fix was built.** A share for each account that nobody else could take would have to be paid for at enrolment. At the 490 bytes of two guardians and a rent, the accounts' memory would more than double.
+
+**The way out.** The operator dismisses the steward and freezes the accounts. Allowances then refill, but memory takes a vote.
+
+**Test.** `CrowdedOutMembersTest.norCanASteward`, expected to fail.

@@ -1,0 +1,131 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.ledger.Town.COMMONS;
+import static coop.tidewater.ledger.Town.STEWARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.state.Post;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** P7 within one co-op. The hostile take all that the rules give them, as through a lying node. */
+class CrowdedOutMembersTest {
+    private static final long MEMBER = 3;
+    private static final List<Long> HOSTILE = List.of(1L, 2L, 5L, 6L, 7L, 8L, 9L, 10L);
+    private static final Limit SMALL = new Limit(32 << 20, 0);
+    private static final Operation SPACE = new Operation.CreateSpace("mine", true);
+    private static final Operation ENROL = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
+    private static final Operation POST = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
+
+    private Town town = new Town(Budget.BASE);
+    private Ledger ledger = town.open();
+
+    @Test
+    void aFewCannotFillTheMemory() {
+        enrolUpToThreeQuarters();
+        HOSTILE.forEach(hostile -> exhaust(hostile, _ -> SPACE));
+        var rent = new Mandate.Monthly(Town.keyOf(MEMBER).publicKey(), "rent", 9, 30, 0);
+
+        assertServed(SPACE);
+        assertServed(new Operation.Vote(MEMBER, new Motion.Grant(rent)));
+    }
+
+    @Test
+    void norWithPagesOfNumbers() {
+        enrolUpToThreeQuarters();
+        for (long hostile : HOSTILE) {
+            order(LongStream.range(1, 4000)
+                    .mapToObj(i -> action(hostile, i << 40, new Operation.Transfer(hostile, 1)))
+                    .toList());
+        }
+
+        assertServed(SPACE);
+        assertServed(SPACE);
+    }
+
+    @Test
+    void norSpendTheAllowanceForPosts() {
+        open(Budget.BASE.withAllowances(Budget.BASE.business(), SMALL));
+        floodWithPosts();
+
+        assertServed(POST);
+    }
+
+    @Test
+    void norTheRoomOnTheDisks() {
+        open(Budget.BASE.withDiskBytes(SMALL.bytes(), Budget.BASE.history().bytes()));
+        floodWithPosts();
+
+        assertServed(POST);
+    }
+
+    @Test
+    void norTheAllowanceForBusiness() {
+        open(Budget.BASE.withAllowances(new Limit(8 << 20, 0), Budget.BASE.personal()));
+        HOSTILE.subList(0, 4).forEach(hostile -> exhaust(hostile, self -> new Operation.Transfer(self, 1)));
+
+        assertThat(ledger.overQuota(town.action(STEWARD, ENROL))).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "load-15: a steward can spend its own co-op's budget",
+            withExceptions = AssertionError.class)
+    void norCanASteward() {
+        exhaust(STEWARD, _ -> ENROL);
+
+        assertServed(SPACE);
+    }
+
+    private void open(Budget budget) {
+        town = new Town(budget);
+        ledger = town.open();
+    }
+
+    /** As in a small co-op, most of the memory is the accounts'. */
+    private void enrolUpToThreeQuarters() {
+        order(LongStream.range(0, Budget.BASE.memory().bytes() * 3 / 4 / Prices.ACCOUNT_BYTES)
+                .mapToObj(_ -> action(STEWARD, town.nextNumber(STEWARD), ENROL))
+                .toList());
+    }
+
+    private void floodWithPosts() {
+        HOSTILE.forEach(hostile -> town.perform(ledger, hostile, new Operation.Join(COMMONS)));
+        HOSTILE.forEach(hostile -> exhaust(hostile, _ -> POST));
+    }
+
+    private void exhaust(long signer, LongFunction<Operation> operation) {
+        int count = 100;
+        while (order(LongStream.range(0, count)
+                        .mapToObj(_ -> action(signer, town.nextNumber(signer), operation.apply(signer)))
+                        .toList())
+                == count) {}
+    }
+
+    private void assertServed(Operation operation) {
+        Action action = town.action(MEMBER, operation);
+        assertThat(ledger.overQuota(action)).isEmpty();
+        assertThat(town.order(ledger, action).outcome(0).verdict()).isEqualTo(Verdict.DONE);
+    }
+
+    private int order(List<Action> actions) {
+        return ledger.certify(Town.certified(town.applyUnchecked(ledger, actions)))
+                .size();
+    }
+
+    private Action action(long signer, long number, Operation operation) {
+        return town.unsigned(signer, Town.keyOf(signer).publicKey(), number, Action.NO_EXPIRY, operation);
+    }
+}
