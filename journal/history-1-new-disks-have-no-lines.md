@@ -30,6 +30,8 @@ and once the blocks are released, by archives or a vote, the node is back. It do
 
 **Tests.** In `SnapshotTest`, `aLedgerThatFellBehindHasEveryLine...` and `aNewDiskHasTheLinesAboveWhatIsReleased` were expected failures. New are `noChainsButTheTrueOnesGiveLines`, `aSnapshotMayComeWhileLinesAreWritten...`, `linesThatNoPeerHas...`,
 `aPeerIsNotMadeToReadMoreThanOneStretch` and `ComingBackTest.linesThatNoPeerGivesTogether...`; they use the new message, so they could not be run before. `RecoveryTest.aNodeIsNotBackUntil...` withholds the chains too.
+Each was later seen to fail with its part of the fix taken out: the check of the chains, the table for each gap, the stop at the released height, the bound on a stretch, the asking block by block, and the lines' part in being back.
+So was `ComingBackTest.everyDiskIsReplacedInTurn...`, with no gap noted.
 The simulator's final audit follows every account's chain on every honest node, down to what is released, and its liars forge the answers. Its stand-ins fetch 74 bytes for each action.
 
 **Rerun.** The tester's trial (seed 18025) gets all 20 statements and all 20 actions by number. A later tester's case passes too, in which each new disk follows some blocks before it takes a snapshot.
