@@ -10,4 +10,6 @@ Found by a tester.
 
 **Test.** `ArchiveStoresTest.theObjectsNamesAreTheSameInEveryLanguage`, which was seen to fail before.
 
+**Rerun.** The tester's script exits with 0, also when it waits until blocks are released.
+
 **Cost.** None.

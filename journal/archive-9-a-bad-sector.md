@@ -2,7 +2,7 @@
 
 Found by a tester.
 
-**How it showed.** A file of lines could not be read. The archive attested only to what came before it from then on, also after a restart. So it was with the genesis and the changes of roster.
+**How it showed.** A file of lines could not be read. The archive attested to no blocks from then on, and after a restart wrote no more lines. By reading, so it was with the genesis and the changes of roster.
 
 **Cause.** A read that fails says nothing about the object, so it was tried again for ever.
 
@@ -10,6 +10,8 @@ Found by a tester.
 A disk that fails as a whole has damaged nothing, so this is done only if the folder takes a synced write before the second try, and after it. Nor are a volume's roots replaced any more because a read of them failed.
 
 **Tests.** `ArchiveStoresTest.aFileThatCannotBeReadIsWrittenAnew`, which was seen to fail before, and `aDiskThatFailsAsAWholeHasDamagedNothing`.
+
+**Rerun.** The tester's script, in which reads of real files give EIO, exits with 0.
 
 **The limit.** A file that cannot even be opened is named in the log, and must be deleted by hand.
 

@@ -10,4 +10,6 @@ Found by a tester.
 
 **Test.** `SetupTest.whatAKilledAuditHasLeftIsDeleted`, which was seen to fail before.
 
+**Rerun.** The tester's script exits with 0.
+
 **Cost.** None.

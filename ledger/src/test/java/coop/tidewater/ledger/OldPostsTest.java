@@ -30,6 +30,7 @@ import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -156,6 +158,49 @@ class OldPostsTest {
         assertThat(ledger.arrears().lacksPosts()).isFalse();
         assertThat(read(ledger, 5).isErased()).isTrue();
         assertThat(read(ledger, 6).text()).isEqualTo(Town.oldBody(6));
+    }
+
+    /** On a thin link a page of long posts takes minutes, in which a node that waited would fall behind again. */
+    @Test
+    void noBlockWaitsForLongTextsAndNoTextIsFetchedTwice() {
+        Ledger donor = open(town.founded.copy());
+        Runnable post = () -> town.perform(donor, AUTHOR, Operation.Publish.of(COMMONS, new byte[10_000]));
+        IntStream.range(0, 10).forEach(_ -> post.run());
+        Ledger ledger = open(new MemoryStore());
+        ledger.restore(donor.snapshots().getFirst(), List.of());
+        while (ledger.isRestoring()) {
+            fetch(ledger, donor, ledger.takeShortfall().pieces());
+        }
+        post.run();
+        assertThatThrownBy(() -> follow(ledger, donor, 11)).isInstanceOf(NotHeldException.class);
+        Shortfall shortfall = ledger.takeShortfall();
+
+        assertThat(fetch(ledger, donor, shortfall.urgent())).isLessThan(10_000);
+        follow(ledger, donor, 11);
+        fetch(ledger, donor, shortfall.pieces());
+        fetch(ledger, donor, ledger.takeShortfall().pieces());
+        post.run();
+        follow(ledger, donor, 12);
+
+        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(10_000, 20_000);
+        assertThat(ledger.arrears().lacksPosts()).isFalse();
+        LongStream.range(0, Town.OLD_POSTS + 12)
+                .forEach(number -> assertThat(read(ledger, number).text())
+                        .isEqualTo(read(donor, number).text()));
+    }
+
+    /** Gives the bytes that it took. */
+    private static int fetch(Ledger ledger, Ledger donor, List<PieceId> pieces) {
+        int bytes = 0;
+        for (PieceId id : pieces) {
+            var asked = new Encoder();
+            id.encode(asked);
+            byte[] piece =
+                    donor.piece(Decoder.whole(asked.toBytes(), PieceId::decode)).orElseThrow();
+            assertThat(ledger.take(id, piece)).isEqualTo(Delivery.KEPT);
+            bytes += piece.length;
+        }
+        return bytes;
     }
 
     @Test

@@ -136,6 +136,11 @@ class FailedSeedsTest {
     }
 
     @Test
+    void seed73002524BlocksWaitForAPageOfLongPostsOnThinLinks() {
+        passes(RandomPlan.of(73_002_524, Edition.NEWEST), "8.465 s to 9.229 s");
+    }
+
+    @Test
     void seed11082884TheOnlyNodeThatKnowsOfAForkIsHeldBehindTheBlocks() {
         passes(RandomPlan.of(11_082_884, Edition.PACED), "6.299 s to 6.958 s");
     }

@@ -8,6 +8,7 @@ import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -27,6 +29,9 @@ public final class Backfill {
     /** About a second's worth, which is how long a page that a reader missed has to queue. */
     private static final int MAX_PAGES_ASKED = 256;
 
+    /** So many bytes of texts hold up the records no longer than a second question would. */
+    private static final int SHORT_TEXTS_BYTES = 32 << 10;
+
     private final State state;
     private final WriteBehind disk;
     private final MissingPages missing;
@@ -37,6 +42,18 @@ public final class Backfill {
         this.state = state;
         this.disk = disk;
         this.missing = state.posts().missing();
+    }
+
+    /** What a peer sends of a page. */
+    public static byte[] answerTo(PieceId id, WholePage page) {
+        boolean sendsAll = id.isForRecords()
+                && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES;
+        return new WholePage(page.posts().stream()
+                        .map(whole -> sendsAll || whole.number() % Post.PER_PAGE >= id.firstText()
+                                ? whole
+                                : new WholePost(whole.number(), whole.post(), new byte[0]))
+                        .toList())
+                .bytes();
     }
 
     private long firstPage() {
@@ -132,8 +149,22 @@ public final class Backfill {
     }
 
     private PieceId idOf(long page) {
+        int size = sizeOf(page);
+        int firstText = missing.lacksRecords(page) ? (size < Post.PER_PAGE ? size : 0) : firstLackingText(page);
         return new PieceId(
-                PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), sizeOf(page));
+                PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), size, firstText);
+    }
+
+    /** Its place in the page; or the last, if all that it lacked have been erased. */
+    private int firstLackingText(long page) {
+        long firstPost = page * Post.PER_PAGE;
+        Erasures erasures = state.certifiedErasures(firstPost);
+        int last = sizeOf(page) - 1;
+        return IntStream.range(0, last)
+                .filter(place -> !erasures.has(firstPost + place)
+                        && disk.get(Table.POST_BODIES, firstPost + place).isEmpty())
+                .findFirst()
+                .orElse(last);
     }
 
     private int sizeOf(long page) {

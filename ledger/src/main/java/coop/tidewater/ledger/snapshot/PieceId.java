@@ -2,6 +2,7 @@ package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -11,8 +12,9 @@ import coop.tidewater.protocol.wire.MalformedException;
  * peer can serve it from any of its snapshots in which that place has not changed.
  *
  * @param offset how many of the piece's records to leave out, since they came in earlier {@linkplain Chunk chunks}
+ * @param firstText for posts: the texts before this one are to be left out, since they are held
  */
-public record PieceId(Kind kind, long number, Hash root, int offset) {
+public record PieceId(Kind kind, long number, Hash root, int offset, int firstText) {
     /** So many pages last for three thousand years, and the records of so many pieces can be counted in a long. */
     private static final long MAX_NUMBER = 1L << 40;
 
@@ -37,6 +39,15 @@ public record PieceId(Kind kind, long number, Hash root, int offset) {
         this(kind, number, root, 0);
     }
 
+    public PieceId(Kind kind, long number, Hash root, int offset) {
+        this(kind, number, root, offset, 0);
+    }
+
+    /** Whether it names no text. Blocks wait for those posts' records, so the texts come with them only if they are short. */
+    public boolean isForRecords() {
+        return firstText > 0 && firstText == offset;
+    }
+
     PieceId at(int otherOffset) {
         return new PieceId(kind, number, root, otherOffset);
     }
@@ -46,8 +57,11 @@ public record PieceId(Kind kind, long number, Hash root, int offset) {
     }
 
     public static PieceId decode(Decoder in) {
-        return new PieceId(
-                in.choice(Kind.values()), decodeNumber(in), Hash.decode(in), in.varint(HotTable.PIECE_RECORDS - 1));
+        Kind kind = in.choice(Kind.values());
+        long number = decodeNumber(in);
+        Hash root = Hash.decode(in);
+        int both = in.varint(HotTable.PIECE_RECORDS * (kind == Kind.POSTS ? Post.PER_PAGE : 1) - 1);
+        return new PieceId(kind, number, root, both % HotTable.PIECE_RECORDS, both / HotTable.PIECE_RECORDS);
     }
 
     private static long decodeNumber(Decoder in) {
@@ -58,6 +72,6 @@ public record PieceId(Kind kind, long number, Hash root, int offset) {
 
     public void encode(Encoder out) {
         root.encode(out.choice(kind).varint(number));
-        out.varint(offset);
+        out.varint(offset + (long) HotTable.PIECE_RECORDS * firstText);
     }
 }
