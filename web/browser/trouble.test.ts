@@ -42,6 +42,18 @@ test("without two thirds a payment waits, outlives a reload, and is then made on
   await expect(alice.statement).toHaveCount(1);
 });
 
+test("a payment that is being signed offers no way to cancel it", async ({ browser, network }) => {
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  await alice.submit({ "To account": "1-95", Credits: "10" }, "Review");
+  const cancel = alice.page.getByRole("button", { name: "Cancel" });
+  await expect(cancel).toBeVisible();
+  for (const node of [0, 1, 2, 3]) network.signal(node, "SIGSTOP");
+  await alice.press("Pay now");
+  await expect(alice.page.getByRole("button", { name: "Pay now" })).toHaveAttribute("aria-busy", "true");
+  expect(await cancel.count()).toBe(0);
+  for (const node of [0, 1, 2, 3]) network.signal(node, "SIGCONT");
+});
+
 test("a device whose clock is a day ahead is told that answers seem old, and pays all the same", async ({
   browser,
   network,

@@ -139,6 +139,31 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
   );
 }
 
+/** The last step of something that cannot be called off once it is begun, so it no longer offers to. */
+export function Confirm({
+  button,
+  onSubmit,
+  onCancel,
+}: {
+  button: string;
+  onSubmit: () => Promise<unknown>;
+  onCancel: () => void;
+}) {
+  const isBusy = useSignal(false);
+  const submit = () => {
+    isBusy.value = true;
+    return onSubmit().finally(() => {
+      isBusy.value = false;
+    });
+  };
+  return (
+    <div class="row">
+      <Form button={button} onSubmit={submit} />
+      {!isBusy.value && <Form button="Cancel" quiet onSubmit={onCancel} />}
+    </div>
+  );
+}
+
 interface FieldProps {
   readonly label: string;
   readonly name: string;

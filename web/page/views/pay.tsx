@@ -10,7 +10,18 @@ import {
   queries,
 } from "../../src/index.ts";
 import type { Paid } from "../outbox.ts";
-import { Card, Field, Focused, Form, Loaded, POLL_MILLIS, useEvery, WAITING_MILLIS, wholeNumber } from "../parts.tsx";
+import {
+  Card,
+  Confirm,
+  Field,
+  Focused,
+  Form,
+  Loaded,
+  POLL_MILLIS,
+  useEvery,
+  WAITING_MILLIS,
+  wholeNumber,
+} from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { credits, when } from "../words.ts";
 import { Code } from "./codes.tsx";
@@ -104,10 +115,7 @@ function Confirmation({
         </p>
       )}
       <p class="faint">A payment is public, and cannot be taken back.</p>
-      <div class="row">
-        <Form button={earlier ? "Pay once more" : "Pay now"} onSubmit={pay} />
-        <Form button="Cancel" quiet onSubmit={close} />
-      </div>
+      <Confirm button={earlier ? "Pay once more" : "Pay now"} onSubmit={pay} onCancel={close} />
     </Focused>
   );
 }
