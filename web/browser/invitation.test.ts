@@ -1,5 +1,7 @@
 import { expect } from "@playwright/test";
-import { accountName, Client, queries } from "../src/index.ts";
+import { TaggedRequest } from "../src/frames.ts";
+import { Action, accountName, Client, decode, queries } from "../src/index.ts";
+import { Reader } from "../src/wire.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 import { Relay } from "./relay.ts";
@@ -37,4 +39,28 @@ test("and so is one that the steward has left without pressing Done", async ({ b
 
   await steward.press("Done");
   expect(await invite()).not.toBe(first);
+});
+
+test("a payment takes no number of an invitation that waits, and is called not done if it loses its own", async ({
+  browser,
+  network,
+}) => {
+  const steward = await Person.arrive(browser, network, { key: "steward", serviceWorkers: "block" });
+  const sent = new Set<bigint>();
+  await steward.page.route(/v1\/batch/, (route) => {
+    const { request } = TaggedRequest.read(new Reader(Uint8Array.from(route.request().postDataBuffer() ?? [])));
+    if (!("action" in request)) return route.continue();
+    sent.add(decode(Action, request.action).number);
+    return route.abort();
+  });
+  await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  await expect.poll(() => [...sent]).toEqual([0n]);
+  await steward.page.reload();
+  await steward.pay("1-95", 7);
+  await expect.poll(() => [...sent]).toEqual([0n, 1n]);
+
+  const elsewhere = network.member("steward");
+  await elsewhere.client.submit(await elsewhere.signAs(1n, { kind: "transfer", recipient: 2n, amount: 1n }));
+  await steward.page.unrouteAll();
+  await expect(steward.log).toContainText("Not done: Pay 7 credits");
 });

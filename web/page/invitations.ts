@@ -1,5 +1,6 @@
 import {
   ACTION_LIFE_MILLIS,
+  type Action,
   ActionClosed,
   decode,
   draftInvitation,
@@ -41,10 +42,13 @@ export class Invitations {
     return { link, forget: () => this.shelf.discardIf(name, kept) };
   }
 
+  stored(): Action[] {
+    return this.shelf.values().map((hex) => decode(InvitationDraft, fromHex(hex)).action);
+  }
+
   /** None if it is proved that the action never takes a position. */
   async #receiptOf({ action }: InvitationDraft): Promise<Receipt | undefined> {
     const { client, once } = this.connection;
-    this.steward.reserve(action);
     try {
       return await client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, onSetback: once.onSetback });
     } catch (error) {

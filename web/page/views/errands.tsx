@@ -36,6 +36,13 @@ function report({ action, fate }: Errand): Report {
         headline: "Not done",
         detail: "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
       };
+    case "displaced":
+      return {
+        tone: "bad",
+        headline: "Not done",
+        detail:
+          "Something else that this account did took its place, and now it never can happen. Unless that was the same, it is safe to do it again.",
+      };
     case "already-used":
       return {
         tone: "bad",
