@@ -266,7 +266,7 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   await withRows(bob, wages, "Approve the run");
   await bob.saved();
   await withRows(treasury, wages, "Send the run");
-  await expect(treasury.page.getByRole("alert")).toContainText("have not approved");
+  await expect(treasury.page.getByRole("alert")).toContainText(/have not approved.*as of position/);
 
   const carol = await officer("carol");
   await expect(carol.card(/Treasury/)).toContainText("1-95 votes to pay 100 credits in the run “Wages, May” (2 rows");

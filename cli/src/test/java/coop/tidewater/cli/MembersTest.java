@@ -90,7 +90,7 @@ class MembersTest {
         network.succeeds("access officers bob carol --as steward");
         assertThat(network.fails("pay bob 1 --as steward")).contains("no mandate");
         network.succeeds("mandate run @/wages.csv --for steward --as bob");
-        assertThat(network.fails("pay @/wages.csv --as steward")).contains("have not approved");
+        assertThat(network.fails("pay @/wages.csv --as steward")).contains("have not approved", "as of position");
         network.succeeds("mandate run @/wages.csv --for steward --as carol");
         assertThat(network.succeeds("pay @/wages.csv --as steward")).contains("2 of 2 rows done");
     }

@@ -103,14 +103,14 @@ public final class RunPayer {
             long amount =
                     record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
             if ((balance -= amount) < 0) {
-                throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row, record);
+                throw new RunRefusedException(Verdict.INSUFFICIENT_FUNDS, row, record, account.block());
             }
             if ((approved -= amount) < 0) {
-                throw new RunRefusedException(Verdict.NO_MANDATE, row, record);
+                throw new RunRefusedException(Verdict.NO_MANDATE, row, record, account.block());
             }
         }
         if (read(new Query.OfAccount(rows.get(highest).recipient())).isEmpty()) {
-            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest, record);
+            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest, record, account.block());
         }
         return record;
     }
@@ -198,10 +198,11 @@ public final class RunPayer {
     }
 
     private RunRecord record() {
-        RunRecord record =
-                read(new Query.OfRun(payer, run.id().name())).orElseGet(() -> RunRecord.begun(payer, run.id()));
+        Reading<RunRecord> known =
+                client.readNewest(new Query.OfRun(payer, run.id().name())).join();
+        RunRecord record = known.value().orElseGet(() -> RunRecord.begun(payer, run.id()));
         if (!record.id().equals(run.id())) {
-            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0, record);
+            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0, record, known.block());
         }
         return record;
     }
