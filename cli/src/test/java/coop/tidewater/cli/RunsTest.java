@@ -1,6 +1,7 @@
 package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.sheet.Sheet;
@@ -9,12 +10,16 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.RunPayer;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +27,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +78,36 @@ class RunsTest {
         Files.writeString(network.folder.resolve("wages.csv"), "account,credits\n" + "1-95,3\n".repeat(299));
 
         assertThat(network.fails("pay @wages.csv --as alice --run May")).contains("256");
+    }
+
+    @Test
+    void aPayerThatIsCalledAgainTakesNoReplyOfTheCallThatFailed() throws Exception {
+        network.succeeds("roster issue alice 9000 --as operator0");
+        network.succeeds("roster approve 0 --as operator1");
+        network.succeeds("roster approve 0 --as operator2");
+        // Enough for two batches in flight.
+        var run = new PaymentRun("May", Collections.nCopies(20 * RunId.BATCH_ROWS, new Operation.Transfer(1, 1)));
+        Wallet.Network known = network.wallet().network();
+        try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
+            client.haveSeen(4);
+            var payer = new RunPayer(client, 0, network.wallet().key("alice").secret(), run);
+            assertThatThrownBy(() -> payer.pay(new RunPayer.Listener() {
+                        @Override
+                        public void paid(int batch, Action action, Receipt receipt) throws IOException {
+                            throw new IOException("the disk is full");
+                        }
+                    }))
+                    .hasMessage("the disk is full");
+
+            var numbers = new ArrayList<Long>();
+            payer.pay(new RunPayer.Listener() {
+                @Override
+                public void paid(int batch, Action action, Receipt receipt) {
+                    numbers.add(action.number());
+                }
+            });
+            assertThat(numbers).isNotEmpty().allMatch(number -> number >= 20);
+        }
     }
 
     @Test

@@ -61,7 +61,6 @@ public final class RunPayer {
     private final long payer;
     private final SigningKey key;
     private final PaymentRun run;
-    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
 
     public RunPayer(LedgerClient client, long payer, SigningKey key, PaymentRun run) {
         this.client = client;
@@ -142,10 +141,11 @@ public final class RunPayer {
         PrimitiveIterator.OfInt unsent = record.unpaid().stream().iterator();
         int paidRows = record.paidRows();
         long waitMillis = SLOW_RECEIPT_MILLIS;
+        var replies = new LinkedBlockingQueue<Reply>();
         Reply setback = null;
         for (int inFlight = 0; inFlight > 0 || (unsent.hasNext() && setback == null); inFlight--) {
             for (; unsent.hasNext() && setback == null && inFlight < window(run.id(), waitMillis); inFlight++) {
-                submit(unsent.nextInt(), --number);
+                submit(unsent.nextInt(), --number, replies);
             }
             Reply reply = replies.take();
             waitMillis = reply.waitMillis();
@@ -166,7 +166,7 @@ public final class RunPayer {
         return setback == null;
     }
 
-    private void submit(int batch, long number) {
+    private void submit(int batch, long number, BlockingQueue<Reply> replies) {
         Action action =
                 new Member(client.verifier().network(), payer, key, number, client.clock()).sign(run.batch(batch));
         long sentNanos = System.nanoTime();
