@@ -32,7 +32,7 @@ record PresentState(Session session, long account, PublicKey signingKey) {
             case Operation.Invite invite -> read(invite.member()).isIn(invite.space());
             case Operation.Expel expel ->
                 !expel.bans()
-                        && !read(expel.member()).isIn(expel.space())
+                        && read(expel.member()).roleIn(expel.space()).isEmpty()
                         && session.find(new Query.OfSpace(expel.space()), "space " + expel.space())
                                 .listingOf(expel.member())
                                 .isEmpty();

@@ -224,11 +224,16 @@ class RepeatsTest {
         network.succeeds("space role 1 alice moderator --as bob");
         losingItsAnswer("space remove 1 carol --as alice");
         losingItsAnswer("space remove 1 steward --as alice");
+        losingItsAnswer("space remove 1 4-86 --as alice");
         network.succeeds("space ban 1 carol --as bob");
+        network.succeeds("space invite 1 4-86 --as bob");
         network.succeeds("space role 1 alice member --as bob");
 
         network.succeeds("space remove 1 steward --as alice");
         assertThat(network.fails("space remove 1 carol --as alice")).contains("NOT done");
+        assertThat(network.fails("space remove 1 4-86 --as alice"))
+                .as("with a new invitation")
+                .contains("NOT done");
     }
 
     @Test
