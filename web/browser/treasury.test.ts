@@ -1,7 +1,7 @@
 /** What the page says of a treasury's payments is proved done, proved not done, or not known. */
 import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { feed, movementsOf, PaymentRun, payRun, queries } from "../src/index.ts";
+import { feed, type Motion, monthOf, movementsOf, PaymentRun, payRun, queries } from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person } from "./person.ts";
 import { Relay } from "./relay.ts";
@@ -102,6 +102,24 @@ test("a run that cannot go on says how much is paid, and a rent is not set up tw
   const treasury = await Person.arrive(browser, network, { key: "alice" });
   await submitRun(treasury, `account,credits\n${"1-95,3\n".repeat(300)}`, "Send the run");
   await expect(treasury.page.getByRole("alert")).toContainText("has paid 256 of 300 rows");
+});
+
+test("nor does an officer agree to a rent for a month that is paid", async ({ browser, network }) => {
+  await network.commons("access", "officers", "bob", "carol", "steward", "--as", "alice");
+  const { time } = await network.member("alice").client.read(queries.account(0n));
+  const key = network.member("alice").key.publicKey;
+  const rent = { kind: "monthly", key, name: "Rent", recipient: 3n, nextMonth: monthOf(time) - 1n } as const;
+  const vote = (officer: string, motion: Motion) => network.member(officer).act({ kind: "vote", account: 0n, motion });
+  await vote("steward", { kind: "grant", mandate: { ...rent, amount: 310n } });
+  for (const officer of ["bob", "carol"]) await vote(officer, { kind: "grant", mandate: { ...rent, amount: 300n } });
+  await network.member("alice").act({ kind: "collect", payer: 0n, name: "Rent", recipient: 3n, amount: 300n });
+  await network.commons("mandate", "cancel", "Rent", "--for", "alice", "--as", "carol");
+
+  const bob = await Person.arrive(browser, network, { key: "bob" });
+  await bob.open("Keys");
+  await bob.submit({ "Of which account": "0-98" }, "Show it");
+  await bob.press("Agree");
+  await expect(bob.page.getByRole("alert")).toContainText("in this month already");
 });
 
 test("the movements in a payer's feed add up to what was paid", async ({ network }) => {

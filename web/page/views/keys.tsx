@@ -32,7 +32,7 @@ import {
 import type { Session } from "../session.ts";
 import { boardWords, keyWords, motionWords, span, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
-import { ApproveRun, MandateList, SetUpMonthly } from "./mandates.tsx";
+import { ApproveRun, MandateList, requireUnpaid, SetUpMonthly } from "./mandates.tsx";
 
 const DELAYS: Record<string, bigint> = {
   "3 days": 3n * 86_400n,
@@ -231,6 +231,11 @@ function Votes({ session, account, access }: Props) {
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: session.key.publicKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
+  const agree = async (motion: Motion) => {
+    if (motion.kind === "grant" && motion.mandate.kind === "monthly")
+      await requireUnpaid(session, account, motion.mandate);
+    await session.vote(account, motion);
+  };
   const nameOf = (place: bigint) => {
     const [key, trustee] = [keys[Number(place)], board.trustees[Number(place) - keys.length]];
     return place === voter ? "This device" : key ? `The device ${keyWords(key)}` : accountName(trustee?.account ?? 0n);
@@ -247,7 +252,7 @@ function Votes({ session, account, access }: Props) {
                 <small>To agree, read its rows, and approve the same file under the same name.</small>
               )}
             </span>
-            {mayAgree(motion) && <Form button="Agree" quiet onSubmit={() => session.vote(account, motion)} />}
+            {mayAgree(motion) && <Form button="Agree" quiet onSubmit={() => agree(motion)} />}
           </li>
         ))}
       </ul>
