@@ -13,7 +13,6 @@ import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
@@ -93,7 +92,7 @@ final class FoundingCommands {
                     boolean newNodeKey)
             throws IOException {
         require(id >= 0 && id <= Seat.MAX_ID, "--id is from 0 to " + Seat.MAX_ID);
-        String reachedAt = new Operation.Move(address).address();
+        String reachedAt = RosterCommands.moveTo(address).address();
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
         Path file = wallet.path().resolve(DESCRIPTOR);

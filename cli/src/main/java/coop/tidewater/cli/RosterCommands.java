@@ -9,11 +9,13 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
@@ -204,7 +206,16 @@ final class RosterCommands {
             @Mixin Acting acting,
             @Parameters(paramLabel = "HOST:PORT|none", description = "None if it can only dial out.") String address)
             throws IOException {
-        acting.perform(new Operation.Move(address));
+        acting.perform(moveTo(address));
+    }
+
+    /** The ledger takes any five digits for a port. */
+    static Operation.Move moveTo(String address) {
+        var move = new Operation.Move(address);
+        if (!address.equals(Seat.NO_ADDRESS)) {
+            Address.parse(address);
+        }
+        return move;
     }
 
     private static Change changeOf(Session session, long proposal) {

@@ -109,6 +109,13 @@ class OperatorsTest {
         succeeds("coop3", "roster appoint-steward steward --node " + api(3) + asOperator);
     }
 
+    @Test
+    void anAddressThatNobodyCouldCallIsRefused() {
+        assertThat(terminal.fails("coop0", "coop init --id 0 --address host:99999"))
+                .contains("65535");
+        assertThat(terminal.fails("coop0", "roster move host:0 --as operator")).contains("65535");
+    }
+
     private void listenAt(int id, Address address) {
         succeeds(
                 "coop" + id,
