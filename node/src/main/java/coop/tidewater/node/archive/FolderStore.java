@@ -109,7 +109,10 @@ public record FolderStore(Path folder) implements ArchiveStore {
     @Override
     public void delete(String name) {
         try {
-            Files.deleteIfExists(folder.resolve(name));
+            Path path = folder.resolve(name).toAbsolutePath();
+            if (Files.deleteIfExists(path)) {
+                sync(parentOf(path));
+            }
         } catch (IOException e) {
             throw failure("delete", name, e);
         }

@@ -23,6 +23,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
@@ -242,6 +243,27 @@ class ArchiveFaultsTest extends WithAnArchive {
         vote(new Change.SetArchive(ARCHIVIST + 1, "http://" + address));
 
         assertThat(heldAtAttesting.get(60, TimeUnit.SECONDS)).contains(ArchivedPosts.pageName(0));
+    }
+
+    /** The node has halted, or lags. It knows nothing of the erasure. */
+    @Test
+    void aNodeThatIsBehindDoesNotBlameAnArchiveForALaterErasure() throws IOException {
+        start(new ScriptedNode());
+        postPages(1, Post.NONE);
+        Archiver archiver = caughtUp();
+        ScriptedNode behind = closedAfterwards(new ScriptedNode());
+        for (Block block : node.ledger.blocks(1, Long.MAX_VALUE)) {
+            behind.ledger.replay(block);
+            behind.ledger.certify(block.certified());
+        }
+        node.order(List.of(node.sign(0, client.erasureOf(7).join())));
+        archiver.catchUp();
+
+        behind.ledger.checkPageIn(archive, 0);
+
+        String page = ArchivedPosts.pageName(0);
+        archive.flip(page, new String(archive.bytesOf(page), ISO_8859_1).indexOf("post 8."));
+        assertThatThrownBy(() -> behind.ledger.checkPageIn(archive, 0)).isInstanceOf(UnprovedException.class);
     }
 
     /** A lying node carries a member's post and one forged item in the same event. */

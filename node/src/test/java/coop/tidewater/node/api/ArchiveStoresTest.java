@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.DefaultLocale;
@@ -62,6 +64,25 @@ class ArchiveStoresTest extends WithAnArchive {
 
         assertThat(archive.names()).allMatch(name -> name.matches("[a-z0-9/-]+"));
         assertThat(ArchivedPosts.rootsName(1)).isEqualTo("posts/0000001/roots");
+    }
+
+    /** Or a loss of power could bring back an erased text, or the hashes of a volume that is to be written again. */
+    @Test
+    void aDeletionIsSynced(@TempDir Path folder) throws IOException {
+        var store = new FolderStore(folder);
+        store.put("posts/page", new byte[1]);
+        Path events = folder.resolve("events.jfr");
+
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            store.delete("posts/page");
+            recording.stop();
+            recording.dump(events);
+        }
+
+        assertThat(RecordingFile.readAllEvents(events))
+                .anyMatch(sync -> folder.resolve("posts").toString().equals(sync.getString("path")));
     }
 
     @Test
