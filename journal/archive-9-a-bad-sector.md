@@ -6,13 +6,13 @@ Found by a tester.
 
 **Cause.** A read that fails says nothing about the object, so it was tried again for ever.
 
-**Fix.** `FolderStore` tries again sector by sector, and gives zeros for those that still fail. That is damage like any other: it is mended, and where nobody has the object, the rest of it is kept.
-A disk that fails as a whole has damaged nothing, so this is done only if the folder takes a synced write before the second try, and after it. Nor are a volume's roots replaced any more because a read of them failed.
+**Fix.** A volume of lines with a file that the disk will not give is written again, like a damaged one, unless the catalogue cannot be read either. So are the catalogue, the genesis and the other small objects, whose content the archive knows.
+Nor are a volume's roots replaced any more because a read of them failed. The first fix lost data, and is gone: see [archive-14](archive-14-zeros-for-a-failed-read.md).
 
-**Tests.** `ArchiveStoresTest.aFileThatCannotBeReadIsWrittenAnew`, which was seen to fail before, and `aDiskThatFailsAsAWholeHasDamagedNothing`.
+**Test.** `ArchiveStoresTest.aFileThatCannotBeReadIsWrittenAnew`, which was seen to fail before.
 
 **Rerun.** The tester's script, in which reads of real files give EIO, exits with 0.
 
-**The limit.** A file that cannot even be opened is named in the log, and must be deleted by hand.
+**The limit.** An unreadable segment or page that nobody else has is left alone, since the error may pass. The archive names it, and attests only to what comes before, until it can be read or is deleted. It does not start while it cannot read `progress` or `gaps`.
 
-**Cost.** Two small synced writes for each read that fails.
+**Cost.** A read that fails for a moment can have a sound volume written again.

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.lines;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.Gaps;
+import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -87,6 +89,8 @@ public final class LineArchive {
             return Checksum.read(store, LineCatalogue.COPY_NAME)
                     .map(LineCatalogue::fromBytes)
                     .orElseGet(() -> LineCatalogue.read(store));
+        } catch (UnreadableException e) {
+            return store.get(LineCatalogue.NAME).map(LineCatalogue::fromBytes).orElseThrow(() -> e);
         } catch (MalformedException damaged) {
             return LineCatalogue.EMPTY;
         }
@@ -172,16 +176,27 @@ public final class LineArchive {
 
     private synchronized void restoreCatalogue() {
         byte[] bytes = catalogue.bytes();
-        boolean isStored = Stream.of(store.get(LineCatalogue.NAME), Checksum.read(store, LineCatalogue.COPY_NAME))
-                .allMatch(stored -> Arrays.equals(stored.orElseGet(LineCatalogue.EMPTY::bytes), bytes));
-        if (!isStored) {
+        Optional<Boolean> isStored = unlessUnreadable(() -> Stream.of(
+                        store.get(LineCatalogue.NAME), Checksum.read(store, LineCatalogue.COPY_NAME))
+                .allMatch(stored -> Arrays.equals(stored.orElseGet(LineCatalogue.EMPTY::bytes), bytes)));
+        if (!isStored.orElse(false)) {
             publish(catalogue);
+        }
+    }
+
+    /** Empty if a file gives an error, while the disk as a whole does not. All lines can be written again, so that is taken for damage. */
+    private <T> Optional<T> unlessUnreadable(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (UnreadableException e) {
+            storedCatalogue();
+            return Optional.empty();
         }
     }
 
     /** One that has been merged away meanwhile is no loss. */
     private void mend(LineCatalogue.Volume volume) {
-        if (!new VolumeObjects(store, volume).areIntact()) {
+        if (!unlessUnreadable(new VolumeObjects(store, volume)::areIntact).orElse(false)) {
             synchronized (this) {
                 int place = catalogue.volumes().indexOf(volume);
                 if (place >= 0) {
@@ -196,7 +211,8 @@ public final class LineArchive {
         LineCatalogue.Volume volume = next.volumes().get(place);
         ChainTable chains = recall(next.volumes().subList(0, place));
         followFilledGaps(place, chains);
-        Map<Bridges.Key, LineChain> bridges = Bridges.read(store, volume);
+        Map<Bridges.Key, LineChain> bridges =
+                unlessUnreadable(() -> Bridges.read(store, volume)).orElse(Map.of());
         KnownChains known = (key, own) -> Optional.ofNullable(bridges.get(key))
                 .or(() -> Optional.of(own).filter(_ -> next.hasEveryLine(key.account(), own.position(), key.gapEnd())));
         var drafts = new ArrayList<LineCatalogue.Volume>();

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
@@ -75,7 +76,11 @@ final class VolumeObjects {
     }
 
     void delete() {
-        listed(store, volume).forEach(object -> store.delete(object.name));
+        try {
+            listed(store, volume).forEach(object -> store.delete(object.name));
+        } catch (UnreadableException namesNothing) {
+            // Its objects stay, as they do if the list is damaged. They only take room.
+        }
         store.delete(listName(volume));
     }
 

@@ -1,11 +1,7 @@
 package coop.tidewater.node.archive;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import coop.tidewater.ledger.archive.ArchiveStore;
-import java.io.EOFException;
+import coop.tidewater.ledger.archive.UnreadableException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,72 +11,27 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
 
 /** An archive in a folder, with a file for each object. */
 public record FolderStore(Path folder) implements ArchiveStore {
-    private static final int SECTOR_BYTES = 4096;
-
     @Override
     public Optional<byte[]> range(String name, long offset, int length) {
         try (FileChannel file = FileChannel.open(folder.resolve(name))) {
             var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
-            try {
-                read(file, offset, bytes);
-            } catch (IOException e) {
-                readAroundBadSectors(file, offset, bytes, e);
+            while (bytes.hasRemaining()) {
+                if (file.read(bytes, offset + bytes.position()) < 0) {
+                    throw new IOException("it has become shorter");
+                }
             }
             return Optional.of(bytes.array());
         } catch (NoSuchFileException absent) {
             return Optional.empty();
         } catch (IOException e) {
-            throw failure("read", name, e);
-        }
-    }
-
-    private static void read(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            if (file.read(bytes, offset + bytes.position()) < 0) {
-                throw new EOFException("it has become shorter");
-            }
-        }
-    }
-
-    /**
-     * What cannot be read is left as zeros, so it is found and mended like any other damage. But a disk that fails as a whole, or for a
-     * moment, has damaged nothing. So the folder must take a write before the second try, and after it.
-     */
-    private void readAroundBadSectors(FileChannel file, long offset, ByteBuffer bytes, IOException first)
-            throws IOException {
-        if (!file.isOpen() || first instanceof EOFException || !takesAWrite()) {
-            throw first;
-        }
-        for (int done = 0; done < bytes.capacity(); ) {
-            int length = (int) Math.min(bytes.capacity() - done, SECTOR_BYTES - (offset + done) % SECTOR_BYTES);
-            try {
-                read(file, offset + done, bytes.slice(done, length));
-            } catch (IOException badSector) {
-                Arrays.fill(bytes.array(), done, done + length, (byte) 0);
-            }
-            done += length;
-        }
-        if (!file.isOpen() || !takesAWrite()) {
-            throw first;
-        }
-    }
-
-    private boolean takesAWrite() {
-        try (FileChannel probe =
-                FileChannel.open(folder.resolve("probe-" + UUID.randomUUID()), CREATE_NEW, WRITE, DELETE_ON_CLOSE)) {
-            probe.write(ByteBuffer.allocate(1));
-            probe.force(true);
-            return true;
-        } catch (IOException failing) {
-            return false;
+            String why = describe("read", name, e);
+            throw new UnreadableException(why, new IOException(why, e));
         }
     }
 
@@ -137,7 +88,11 @@ public record FolderStore(Path folder) implements ArchiveStore {
     }
 
     private UncheckedIOException failure(String verb, String name, IOException cause) {
-        String why = "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage();
+        String why = describe(verb, name, cause);
         return new UncheckedIOException(why, new IOException(why, cause));
+    }
+
+    private String describe(String verb, String name, IOException cause) {
+        return "cannot " + verb + " " + folder.resolve(name) + ": " + cause.getMessage();
     }
 }

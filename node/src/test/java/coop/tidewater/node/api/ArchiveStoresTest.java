@@ -1,18 +1,19 @@
 package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -85,12 +86,28 @@ class ArchiveStoresTest extends WithAnArchive {
                 .anyMatch(sync -> folder.resolve("posts").toString().equals(sync.getString("path")));
     }
 
+    /** Only the archive has these blocks, and its disk takes writes all the while. */
     @Test
-    void aDiskThatFailsAsAWholeHasDamagedNothing(@TempDir Path folder) throws IOException {
-        Files.createDirectories(folder.resolve("any/thing"));
-        // No file can be made in this one, even by root.
-        var store = new FolderStore(Path.of("/proc"));
+    void readsThatFailForAWhileCostNothing(@TempDir Path folder, @TempDir Path aside) throws IOException {
+        start(ScriptedNode.keepingLittle());
+        pay();
+        passTo(Segment.BLOCKS);
+        var store = new FolderStore(folder);
+        var archiver = new Archiver(store, Optional.empty(), client, Optional.empty());
+        archiver.catchUp();
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        archiver.catchUp();
+        Path segment = folder.resolve(Segment.nameOf(0));
+        Files.move(segment, aside.resolve("whole"));
+        Files.createSymbolicLink(segment, aside);
 
-        assertThatThrownBy(() -> store.get(folder.toString())).isInstanceOf(UncheckedIOException.class);
+        Throwable heldUp = catchThrowable(() -> archiver.glean(0));
+
+        assertThat(segment).isSymbolicLink();
+        assertThat(heldUp).hasMessageContaining("cannot read " + segment);
+        Files.move(aside.resolve("whole"), segment, StandardCopyOption.ATOMIC_MOVE);
+        archiver.glean(0);
+        assertThat(new Segment(store, 0).allBlocks()).hasSize(Segment.BLOCKS);
     }
 }
