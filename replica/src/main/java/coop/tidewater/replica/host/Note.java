@@ -26,7 +26,9 @@ public record Note(Kind kind, long epoch, EventRef event, int account, long byte
         /** It came from the bottom up. */
         TAKEN,
         /** And on one peer's word. */
-        TAKEN_ON_A_PLEDGE
+        TAKEN_ON_A_PLEDGE,
+        /** Whose own chain it goes on. */
+        TAKEN_AS_ITS_OWN
     }
 
     public static Note decode(Decoder in) {
