@@ -1,5 +1,9 @@
 package coop.tidewater.lab.sim;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
@@ -13,12 +17,10 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.Message;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One liar of four fills three events a round with one well signed payment. If they are empty, the median wait is 0.8 s. */
 class JunkAtThePeakTest {
@@ -26,25 +28,42 @@ class JunkAtThePeakTest {
 
     @Test
     @Tag("long")
-    @ExpectedToFail(
-            value = "order-15: well signed junk is checked and ordered like honest actions",
-            withExceptions = AssertionError.class)
     void receiptsGoOnMeanwhile() {
+        receiptsGoOn(() -> 1);
+    }
+
+    /** All have one number, which only the ledger can tell. */
+    @Test
+    @Tag("long")
+    @EnabledIfSystemProperty(named = "hoards", matches = "all", disabledReason = "it is as long again: add -Dhoards=all")
+    void alsoIfNoTwoAreAlike() {
+        receiptsGoOn(new AtomicLong()::incrementAndGet);
+    }
+
+    private static void receiptsGoOn(LongSupplier amounts) {
         Result result = new Script(4)
                 .atThePeak()
                 .withoutSuspension()
-                .during(3, 19, new SimFault.Lie(List.of(LIAR), Repeater::new))
+                .during(3, 19, new SimFault.Lie(List.of(LIAR), liar -> new Repeater(liar, amounts)))
                 .run(19);
 
+        System.out.println("XX " + result.waits().millisAt(50));
         assertThat(result.violations()).isEmpty();
         assertThat(result.waits().millisAt(50)).isLessThan(2_000);
     }
 
-    private record Repeater(Insider self, Payload junk) implements Middleman {
-        Repeater(Insider self) {
-            Item item = StandInSigner.sign(self.network(), 0, 0, new Operation.Transfer(1, 1))
-                    .toItem();
-            this(self, Payload.of(Collections.nCopies(EventLimits.maxPayloadBytes(4) / item.encodedBytes(), item)));
+    private record Repeater(Insider self, LongSupplier amounts) implements Middleman {
+        private Payload junk() {
+            var items = new ArrayList<Item>();
+            for (int bytes = 0; ; ) {
+                Item item = StandInSigner.sign(self.network(), 0, 0, new Operation.Transfer(1, amounts.getAsLong()))
+                        .toItem();
+                bytes += item.encodedBytes();
+                if (bytes > EventLimits.maxPayloadBytes(4)) {
+                    return Payload.of(items);
+                }
+                items.add(item);
+            }
         }
 
         @Override
@@ -59,7 +78,7 @@ class JunkAtThePeakTest {
                     && first.ref().index() == 0) {
                 EventRef top = first.ref();
                 for (int index = 0; index < 3; index++) {
-                    Event event = self.sign(new Slot(LIAR, top.round(), index), List.of(top), 0, junk);
+                    Event event = self.sign(new Slot(LIAR, top.round(), index), List.of(top), 0, junk());
                     IntStream.range(0, LIAR).forEach(honest -> self.send(honest, CompactEvent.whole(event)));
                     top = event.ref();
                 }

@@ -21,16 +21,20 @@ final class SeenCache {
     private int[] marks = new int[1 << 10];
     private long notedItems;
 
-    void note(Payload payload) {
+    /** Returns how many of its items were there already. */
+    int note(Payload payload) {
+        int repeated = 0;
         notedItems += payload.count();
         while (notedItems > marks.length / 4 && marks.length < MAX_PLACES) {
             grow();
         }
         for (long tag : payload.tags()) {
+            repeated += contain(tag) ? 1 : 0;
             int row = rowOf(tag);
             System.arraycopy(marks, row, marks, row + 1, PLACES_PER_ROW - 1);
             marks[row] = markOf(tag);
         }
+        return repeated;
     }
 
     /** Each row is now reached by one more bit of the tag, so it is needed in both halves. */
@@ -42,7 +46,10 @@ final class SeenCache {
     }
 
     boolean contain(Item item) {
-        long tag = item.tag();
+        return contain(item.tag());
+    }
+
+    private boolean contain(long tag) {
         int row = rowOf(tag);
         for (int place = row; place < row + PLACES_PER_ROW; place++) {
             if (marks[place] == markOf(tag)) {

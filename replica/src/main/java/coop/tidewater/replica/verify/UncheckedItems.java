@@ -67,6 +67,10 @@ final class UncheckedItems {
         return counts[creator] > (double) limit + cleared[creator];
     }
 
+    long countOf(int creator) {
+        return counts[creator];
+    }
+
     /** Oldest first. */
     List<Case> of(int creator) {
         return byCreator.get(creator);

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.store;
 
+import java.util.List;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.snapshot.Donor;
@@ -17,8 +18,12 @@ import java.util.function.ObjLongConsumer;
 
 /** A node's ledger, as far as the simulation uses it. It outlives the node's process. */
 public interface NodeLedger extends Donor, Restorable {
-    /** A block, and the roster of the one after it. */
-    record Head(BlockHeader header, Roster nextRoster) {}
+    /** A block, the roster of the one after it, and for a round that was just applied, how many of each event's items took a position. */
+    record Head(BlockHeader header, Roster nextRoster, List<Integer> placedByEvent) {
+        Head(BlockHeader header, Roster nextRoster) {
+            this(header, nextRoster, List.of());
+        }
+    }
 
     /** Returns to the newest certified block on the disk. */
     Head open();

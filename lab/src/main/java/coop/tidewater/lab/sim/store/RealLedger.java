@@ -192,7 +192,7 @@ public final class RealLedger implements NodeLedger {
     }
 
     private static Head headOf(Applied applied) {
-        return new Head(applied.header(), applied.nextRoster());
+        return new Head(applied.header(), applied.nextRoster(), applied.placedByEvent());
     }
 
     @Override

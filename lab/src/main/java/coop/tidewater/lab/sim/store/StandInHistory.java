@@ -43,7 +43,7 @@ import java.util.function.BiFunction;
 public final class StandInHistory {
     private record Placement(Hash action, long position, long height) {}
 
-    private record Page(BlockHeader header, List<Event> events, byte[] body, Roster nextRoster, long busyUntilMicros) {}
+    private record Page(BlockHeader header, List<Event> events, List<Integer> placedByEvent, byte[] body, Roster nextRoster, long busyUntilMicros) {}
 
     private final Genesis genesis;
     private final StandInGovernance governance;
@@ -80,7 +80,9 @@ public final class StandInHistory {
         Roster roster = rosterAfter(previous);
         var eventsHash = new Encoder();
         previous.eventsHash().encode(eventsHash);
+        var placedByEvent = new ArrayList<Integer>();
         for (Event event : round.events()) {
+            int placedBefore = entries.size();
             event.hash().encode(eventsHash);
             CheckedEvent checked = check.apply(event, roster);
             evidence.addAll(checked.evidence());
@@ -94,6 +96,7 @@ public final class StandInHistory {
                     pace.spend(payments, (int) action.signer());
                 }
             }
+            placedByEvent.add(entries.size() - placedBefore);
         }
         byte[] body = new BlockBody(List.of(), entries).bytes();
         Roster next = governance.hear(evidence, roster, timeMillis);
@@ -110,7 +113,7 @@ public final class StandInHistory {
                 previous.stateRoot(),
                 Hash.of(eventsHash),
                 next.equals(roster) ? Optional.empty() : Optional.of(next.hash()));
-        return new Page(header, round.events(), body, next, pace.busyUntilMicros());
+        return new Page(header, round.events(), placedByEvent, body, next, pace.busyUntilMicros());
     }
 
     private Roster rosterAfter(BlockHeader block) {
@@ -151,7 +154,7 @@ public final class StandInHistory {
                 return Optional.empty();
             }
             applied = after(applied, round);
-            return Optional.of(new Head(applied, rosterAfter(applied)));
+            return Optional.of(new Head(applied, rosterAfter(applied), Objects.requireNonNull(pages.get(applied.height())).placedByEvent()));
         }
 
         @Override

@@ -1,0 +1,65 @@
+package coop.tidewater.replica.verify;
+
+import static coop.tidewater.replica.Tuning.WASTED_ITEMS;
+
+import coop.tidewater.protocol.roster.Roster;
+import java.util.Arrays;
+
+/**
+ * Each creator's items that lately took no position. They may be well signed, and so convict nobody, and no quota counts them. A
+ * creator is <em>wasteful</em> while they are most of its items, beyond what an honest one has. So clients that send their actions
+ * to every node make nobody wasteful, and never more are than can be lying.
+ */
+final class WastedItems {
+    private final int tolerated;
+    private final int memoryMillis;
+
+    // By creator. Each item counts less as it ages.
+    private final double[] placed;
+    private final double[] unplaced;
+
+    /** The ledger will find the same, but by then seconds of them have come. */
+    private final double[] repeated;
+
+    private long reviewedMillis;
+    private double usual;
+
+    WastedItems(Roster roster, int memoryMillis) {
+        this.tolerated = roster.tolerated();
+        this.memoryMillis = memoryMillis;
+        this.placed = new double[roster.size()];
+        this.unplaced = new double[roster.size()];
+        this.repeated = new double[roster.size()];
+    }
+
+    void admitted(int creator, int repeatedItems) {
+        repeated[creator] += repeatedItems;
+    }
+
+    void applied(int creator, int items, int placedItems) {
+        unplaced[creator] += items - placedItems;
+        placed[creator] += placedItems;
+    }
+
+    void review(long nowMillis) {
+        double kept = Math.exp((double) (reviewedMillis - nowMillis) / memoryMillis);
+        reviewedMillis = nowMillis;
+        var sorted = new double[placed.length];
+        for (int creator = 0; creator < placed.length; creator++) {
+            placed[creator] *= kept;
+            unplaced[creator] *= kept;
+            repeated[creator] *= kept;
+            sorted[creator] = wastedBy(creator);
+        }
+        Arrays.sort(sorted);
+        usual = sorted[sorted.length - 1 - tolerated];
+    }
+
+    boolean isWasteful(int creator) {
+        return wastedBy(creator) > 2.0 * WASTED_ITEMS / placed.length + usual + placed[creator];
+    }
+
+    private double wastedBy(int creator) {
+        return Math.max(unplaced[creator], repeated[creator]);
+    }
+}
