@@ -1,8 +1,8 @@
 package coop.tidewater.ledger;
 
-import java.util.List;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.roster.Roster;
+import java.util.List;
 
 /**
  * A block that this node has computed, and the roster for the block after it: a new one only if it ends its epoch.

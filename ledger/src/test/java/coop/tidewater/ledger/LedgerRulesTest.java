@@ -53,6 +53,18 @@ class LedgerRulesTest {
     }
 
     @Test
+    void aRoundTellsHowManyOfEachEventsItemsTookAPosition() {
+        Action first = town.action(1, new Operation.Transfer(2, 1));
+        Action refused = town.action(1, new Operation.Transfer(2, Long.MAX_VALUE));
+        List<CheckedEvent> events = Stream.of(
+                        List.of(first, first), List.<Action>of(), List.of(first), List.of(refused))
+                .map(actions -> new CheckedEvent(Hash.ZERO, 0, actions, List.of()))
+                .toList();
+
+        assertThat(town.apply(ledger, events).placedByEvent()).containsExactly(1, 0, 0, 1);
+    }
+
+    @Test
     void onlyAStewardEnrolsAndIntoTheirOwnCoop() {
         NewKey key = NewKey.forEnrolment(Town.key("newcomer"));
         expect(Verdict.NOT_A_STEWARD, 1, new Operation.Enrol(key));

@@ -32,6 +32,8 @@ public final class TestNode implements Clock {
 
     public final List<Sent> sent = new ArrayList<>();
 
+    public final List<Message> broadcast = new ArrayList<>();
+
     public final List<Note> notes = new ArrayList<>();
 
     /** The names of all other effects. */
@@ -44,6 +46,7 @@ public final class TestNode implements Clock {
             new Class<?>[] {Effects.class},
             (_, method, arguments) -> switch (method.getName()) {
                 case "send" -> sent.add(new Sent((int) arguments[0], (Message) arguments[1]));
+                case "broadcast" -> broadcast.add((Message) arguments[1]);
                 case "note" -> notes.add((Note) arguments[0]);
                 default -> called.add(method.getName());
             });

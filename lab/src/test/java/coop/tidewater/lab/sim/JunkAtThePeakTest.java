@@ -1,9 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import java.util.function.LongSupplier;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Insider;
@@ -17,10 +13,14 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** One liar of four fills three events a round with one well signed payment. If they are empty, the median wait is 0.8 s. */
 class JunkAtThePeakTest {
@@ -35,7 +35,10 @@ class JunkAtThePeakTest {
     /** All have one number, which only the ledger can tell. */
     @Test
     @Tag("long")
-    @EnabledIfSystemProperty(named = "hoards", matches = "all", disabledReason = "it is as long again: add -Dhoards=all")
+    @EnabledIfSystemProperty(
+            named = "hoards",
+            matches = "all",
+            disabledReason = "it is as long again: add -Dhoards=all")
     void alsoIfNoTwoAreAlike() {
         receiptsGoOn(new AtomicLong()::incrementAndGet);
     }
@@ -47,7 +50,6 @@ class JunkAtThePeakTest {
                 .during(3, 19, new SimFault.Lie(List.of(LIAR), liar -> new Repeater(liar, amounts)))
                 .run(19);
 
-        System.out.println("XX " + result.waits().millisAt(50));
         assertThat(result.violations()).isEmpty();
         assertThat(result.waits().millisAt(50)).isLessThan(2_000);
     }

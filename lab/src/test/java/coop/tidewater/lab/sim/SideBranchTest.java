@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
@@ -22,16 +23,16 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** While one node is cut off for seven rounds, a liar shows it a side branch, and goes on with the others without that. It does not fork. */
+/** While one node is cut off for a second, a liar shows it a side branch, and goes on with the others without that. It does not fork. */
 class SideBranchTest {
     private static final int NODES = 13;
     private static final int VICTIM = 0;
     private static final int PEER = 1;
     private static final int LIAR = NODES - 1;
 
-    /** The branch is pruned after 24 rounds. */
+    /** It used to wait until the branch was pruned. */
     @Test
-    void itsPeersSoonBuildOnItAgain() {
+    void itsPeersBuildOnItAgainBeforeTheBranchIsPruned() {
         var builtOnRounds = new TreeSet<Long>();
         var watcher = new Middleman() {
             @Override
@@ -46,16 +47,21 @@ class SideBranchTest {
         Result result = new Script(NODES)
                 .withStandIns()
                 .during(0, 10, new Wiretap(PEER, _ -> watcher))
-                .during(0, 10, new SimFault.PoorLink(List.of(LIAR), Conditions.TARGET.withLoss(0).withUplink(10_000)))
+                .during(
+                        0,
+                        10,
+                        new SimFault.PoorLink(
+                                List.of(LIAR), Conditions.TARGET.withLoss(0).withUplink(10_000)))
                 .during(2, 10, new SimFault.ForGood(new SimFault.Lie(List.of(LIAR), Brancher::new)))
-                .during(3, 4.4, new SimFault.Partition(List.of(VICTIM), others, false))
+                .during(3, 4, new SimFault.Partition(List.of(VICTIM), others, false))
                 .run(10);
 
-        System.out.println("XX" + builtOnRounds);
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.FORKERS_FOUND)).isZero();
         assertThat(builtOnRounds.last()).isGreaterThan(40);
-        assertThat(builtOnRounds.headSet(builtOnRounds.last())).allMatch(round -> builtOnRounds.higher(round) < round + 16);
+        assertThat(builtOnRounds.headSet(builtOnRounds.last()))
+                .allMatch(round -> builtOnRounds.higher(round)
+                        < round + Rules.standard(NODES).depth());
     }
 
     private record Brancher(Insider self, List<EventRef> branch) implements Middleman {
@@ -90,7 +96,11 @@ class SideBranchTest {
 
         private Event sign(EventRef parent, int index, Item item, double weight) {
             int items = (int) (weight * EventLimits.maxPayloadBytes(NODES) / item.encodedBytes());
-            return self.sign(new Slot(LIAR, parent.round(), index), List.of(parent), 0, Payload.of(Collections.nCopies(items, item)));
+            return self.sign(
+                    new Slot(LIAR, parent.round(), index),
+                    List.of(parent),
+                    0,
+                    Payload.of(Collections.nCopies(items, item)));
         }
     }
 }

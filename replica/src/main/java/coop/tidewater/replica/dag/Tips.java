@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tips {
     private final Roster roster;
+    private final int self;
     private final Hashgraph graph;
     private final Reputation reputation;
     private final Clock clock;
@@ -44,8 +45,10 @@ public final class Tips {
     private long rankedMillis = -1;
     private long pardonedThroughMillis;
 
-    public Tips(Roster roster, Pace pace, Hashgraph graph, Reputation reputation, Clock clock) {
+    /** @param self this node's place in the roster, or -1 */
+    public Tips(Roster roster, Pace pace, int self, Hashgraph graph, Reputation reputation, Clock clock) {
         this.roster = roster;
+        this.self = self;
         this.graph = graph;
         this.reputation = reputation;
         this.clock = clock;
@@ -167,7 +170,10 @@ public final class Tips {
         return hasReached(creator, highestRound - (roundAgeMillis() > SLOW_MILLIS ? 0 : FRESH_ROUNDS));
     }
 
-    /** The debt up to which creators make a supermajority. If not even all of them do, deep debtors would be chosen in vain. */
+    /**
+     * The debt up to which creators make a supermajority. If not even all of them do, deep debtors would be chosen in vain, unless
+     * the rounds have gone on without this node. Those that it leaves out have then helped, and it needs the rest to get back in.
+     */
     private long pardonedThroughMillis() {
         if (clock.nowMillis() != rankedMillis) {
             rankedMillis = clock.nowMillis();
@@ -177,7 +183,10 @@ public final class Tips {
                     .sorted()
                     .skip(roster.supermajority() - 1)
                     .findFirst()
-                    .orElse(SLOW_MILLIS);
+                    .orElse(
+                            self >= 0 && highestRound > FRESH_ROUNDS && !hasReached(self, highestRound - FRESH_ROUNDS)
+                                    ? Long.MAX_VALUE
+                                    : SLOW_MILLIS);
         }
         return pardonedThroughMillis;
     }

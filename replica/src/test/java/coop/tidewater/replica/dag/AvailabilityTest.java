@@ -2,21 +2,16 @@ package coop.tidewater.replica.dag;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.ReplayLimit;
@@ -29,6 +24,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -85,18 +81,58 @@ class AvailabilityTest {
 
     /** The liar's chain goes on without that branch. While rounds are quick, nobody asks who holds what. */
     @Test
-    @ExpectedToFail(
-            value = "order-11: a side branch keeps a node off its peers' tips until it is pruned",
-            withExceptions = AssertionError.class)
     void aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips() {
-        List<Event> side = node.isPushed(chain(LIAR, FITTING + 1));
-        List<Event> builtOn = side.stream().takeWhile(node::mayBuildOn).toList();
+        List<Event> side = chain(LIAR, FITTING + 1);
+        side.forEach(node.buffer::recover);
+
+        hasRoomForAPeersTipAfter(side);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "order-11: two liars' side branch keeps a node off its peers' tips until it is pruned",
+            withExceptions = AssertionError.class)
+    void alsoIfASecondLiarHasBuiltOnIt() {
+        List<Event> side = chain(LIAR, FITTING + 1);
+        side.forEach(node.buffer::recover);
+        node.buffer.recover(event(5, side.getLast()));
+
+        hasRoomForAPeersTipAfter(side);
+    }
+
+    private void hasRoomForAPeersTipAfter(List<Event> side) {
+        List<Event> builtOn = side.stream()
+                .takeWhile(event -> event.ref().equals(node.availability.cutBack(event.ref())))
+                .takeWhile(node::mayBuildOn)
+                .toList();
         node.buffer.recover(event(0, builtOn.getLast()));
         Event main = heavy(new Slot(LIAR, 0, FITTING + 1), List.of());
         Event honest = event(1, main);
         List.of(main, honest).forEach(node.buffer::recover);
 
         assertThat(node.mayBuildOn(honest)).isTrue();
+    }
+
+    @Test
+    void aBusyCreatorsChainIsBuiltOnAsOthersDo() {
+        List<Event> busy = chain(1, 4);
+        busy.forEach(node.buffer::recover);
+        EventRef tip = busy.getLast().ref();
+
+        assertThat(node.availability.cutBack(tip)).isEqualTo(busy.getFirst().ref());
+        node.buffer.recover(event(2, busy.get(1)));
+        assertThat(node.availability.cutBack(tip)).isEqualTo(busy.get(2).ref());
+        node.host.pass(Tuning.STUCK_MILLIS + 1);
+        assertThat(node.availability.cutBack(tip)).as("in a stuck round").isEqualTo(tip);
+    }
+
+    @Test
+    void loneBranchesCountTogether() {
+        Event first = chain(LIAR, 1).getFirst();
+        Event second = heavy(new Slot(LIAR, 0, 1), List.of());
+        List.of(first, event(0, first), second).forEach(node.buffer::recover);
+
+        assertThat(node.availability.cutBack(second.ref())).isNull();
     }
 
     @Test
@@ -312,6 +348,102 @@ class AvailabilityTest {
         assertThat(peer.graph.size()).isEqualTo(log.size());
     }
 
+    /** Behind this link polls are many seconds apart. */
+    @Test
+    void aPeerThatCallsAgainGoesToTheBackOfTheLineForPolls() {
+        node.host.link.configure(1_000);
+        List<EventRef> honest = List.of(event(2).ref());
+
+        node.lists(1, honest);
+        assertThat(node.nextPoll()).isEqualTo(honest);
+        node.host.pass(1);
+        node.lists(LIAR, List.of(event(LIAR).ref()));
+
+        assertThat(node.nextPoll()).isEqualTo(honest);
+    }
+
+    /** Each gives every honest node a fork of its own, as much as one builds on. The other half of the room is for what they list themselves. */
+    @Test
+    void fifteenLiarsOfThreeHundredCannotHaveHonestPeersFillHalfOfTheRoom() {
+        var large = new Node(300);
+        Payload payload = filler(300);
+        long builtOn = builtOnOf(new Node(300), chain(new Slot(299, 0, 0), 24, payload, _ -> List.of()));
+
+        for (int victim = 1; victim < 285; victim++) {
+            var forks = new ArrayList<Event>();
+            for (int liar = 285; liar < 300; liar++) {
+                forks.addAll(chain(new Slot(liar, 0, 0), builtOn, payload, _ -> List.of()));
+            }
+            large.isOffered(victim, forks, 0);
+
+            assertThat(large.graph.holds(forks.getLast().ref())).isTrue();
+            assertThat(large.heldBytes).isLessThan(Tuning.ANCESTOR_BYTES / 2);
+        }
+    }
+
+    /** No other event would share their names. */
+    @Test
+    void norWithParentsThatAreMadeUp() {
+        Node builder = largeAboveRoundZero();
+
+        long builtOn = builtOnOf(builder, chain(new Slot(299, 1, 0), 24, Payload.EMPTY, _ -> ofRoundZero()));
+
+        assertThat(builtOn * 298 * EventLimits.SHARED_NAME_HEAP_BYTES * 285 * 15)
+                .isBetween(1L, Tuning.ANCESTOR_BYTES / 2);
+    }
+
+    @Test
+    void norWithParentsThatOnlyTheTakerHasPruned() {
+        Node large = largeAboveRoundZero();
+        List<EventRef> old = ofRoundZero();
+
+        for (int victim = 1; victim <= 2; victim++) {
+            large.isOffered(victim, chain(new Slot(299, 1, 0), 20, Payload.EMPTY, _ -> copiesOf(old)), 0);
+        }
+
+        assertThat(large.admitted).hasSize(40);
+        assertThat(large.admitted.getLast().parents().getLast())
+                .isSameAs(large.admitted.getFirst().parents().getLast());
+        assertThat(large.availability.chargedBytes(Note.Kind.TAKEN, 0))
+                .isEqualTo(large.heldBytes + 298 * EventLimits.SHARED_NAME_HEAP_BYTES);
+    }
+
+    @Test
+    void aPeersOwnChainHasALimitToo() {
+        Node liars = largeAboveRoundZero();
+        Node honest = largeAboveRoundZero();
+
+        liars.isOffered(299, chain(new Slot(299, 1, 0), 600, Payload.EMPTY, _ -> ofRoundZero()), 0);
+        honest.isOffered(299, chain(new Slot(299, 1, 0), 600, Payload.EMPTY, _ -> List.of()), 0);
+
+        assertThat(liars.availability.chargedBytes(Note.Kind.TAKEN, 0)).isBetween(1L, 7_000_000L);
+        assertThat(honest.admitted).hasSize(600);
+    }
+
+    private static long builtOnOf(Node builder, List<Event> hoard) {
+        hoard.forEach(builder.buffer::recover);
+        return hoard.stream().filter(builder::mayBuildOn).count();
+    }
+
+    private static Node largeAboveRoundZero() {
+        var large = new Node(300);
+        large.buffer.certifiedThrough(large.graph.depth() + 1);
+        return large;
+    }
+
+    private List<EventRef> ofRoundZero() {
+        Hash hash = event(1).hash();
+        return IntStream.range(1, 299)
+                .mapToObj(creator -> new EventRef(new Slot(creator, 0, 0), hash))
+                .toList();
+    }
+
+    private static List<EventRef> copiesOf(List<EventRef> names) {
+        return names.stream()
+                .map(name -> new EventRef(name.packedSlot(), name.hash()))
+                .toList();
+    }
+
     @Test
     void amongThreeHundredPledgesDoNotFillTheHeap() {
         assertThat(afterAHundredPledges().heldBytes).isLessThan(Tuning.ANCESTOR_BYTES + Payload.MAX_BYTES);
@@ -357,11 +489,17 @@ class AvailabilityTest {
     }
 
     private List<Event> chain(int creator, int length) {
+        return chain(new Slot(creator, 0, 0), length, filler(node.roster.size()), _ -> List.of());
+    }
+
+    private List<Event> chain(Slot first, long length, Payload payload, IntFunction<List<EventRef>> otherParents) {
         var events = new ArrayList<Event>();
         for (int index = 0; index < length; index++) {
-            events.add(heavy(
-                    new Slot(creator, 0, index),
-                    index == 0 ? List.of() : List.of(events.getLast().ref())));
+            var parents = new ArrayList<>(otherParents.apply(index));
+            if (index > 0) {
+                parents.addFirst(events.getLast().ref());
+            }
+            events.add(event(new Slot(first.creator(), first.round(), index), parents, payload));
         }
         return events;
     }
@@ -383,22 +521,13 @@ class AvailabilityTest {
     }
 
     private Event event(Slot slot, List<EventRef> parents, Payload payload) {
-        return Event.create(
-                Hash.ZERO, 0, slot, parents, serial++, payload, _ -> Signature.of(new byte[Signature.BYTES]));
+        return TestGraph.event(slot, parents, serial++, payload);
     }
 
-    private static final class Node implements EventBuffer.Listener {
-        final TestNode host;
-        final Roster roster;
-        final Hashgraph graph;
-        final Tips tips;
-        final Durability durability;
-        final Availability availability;
-        final EventBuffer buffer;
+    private static final class Node extends TestGraph {
         final AncestorSync sync;
         final Set<EventRef> doubted = new HashSet<>();
         final Set<EventRef> unbacked = new HashSet<>();
-        final List<Event> log = new ArrayList<>();
         long heldBytes;
 
         Node(int seats) {
@@ -406,26 +535,7 @@ class AvailabilityTest {
         }
 
         Node(int seats, long roomBytes) {
-            Pace pace = Pace.standard(seats);
-            host = new TestNode(seats);
-            roster = host.roster;
-            graph = new Hashgraph(seats, Rules.standard(seats));
-            tips = new Tips(roster, pace, graph, host.reputation, host);
-            durability = new Durability(host.effects);
-            availability = new Availability(roster, pace, 0, graph, tips, durability, host.counters);
-            var slowdown = new Slowdown(seats, roster.tolerated(), 0, pace.eventMillis(), graph::decidedRound);
-            buffer = new EventBuffer(
-                    roster,
-                    pace,
-                    graph,
-                    tips,
-                    slowdown,
-                    availability,
-                    host.peers,
-                    TestNode.ALL_SIGNATURES_HOLD,
-                    host,
-                    host.counters,
-                    this);
+            super(seats, Rules.standard(seats));
             sync = new AncestorSync(
                     roster,
                     graph,
@@ -446,7 +556,7 @@ class AvailabilityTest {
         Node restartedWith(long roomBytes) {
             var again = new Node(roster.size(), roomBytes);
             again.availability.recover(host.notes);
-            log.forEach(again.buffer::recover);
+            admitted.forEach(again.buffer::recover);
             return again;
         }
 
@@ -463,10 +573,24 @@ class AvailabilityTest {
             return !availability.affordable(List.of(tip.ref())).isEmpty();
         }
 
+        /** It pledges none of them. */
+        void lists(int peer, List<EventRef> events) {
+            sync.heardOf(peer, Slot.pack(peer, 1, 0));
+            host.pass(Tuning.STUCK_MILLIS + 1);
+            sync.sweep(true);
+            sync.receive(peer, new Message.Ancestors(0, events, List.of(), List.of()));
+        }
+
+        List<EventRef> nextPoll() {
+            host.pass(600_000);
+            sync.sweep(true);
+            return ((Message.AskHeld) host.broadcast.removeLast()).events();
+        }
+
         /** The peer lists them and pledges them all, and so many others back them too. */
         void isOffered(int peer, List<Event> events, int otherBackers) {
             List<EventRef> names = events.stream().map(Event::ref).toList();
-            sync.heardOf(peer, Slot.pack(peer, 1, 0));
+            sync.heardOf(peer, Slot.pack(peer, graph.floor() + 1, 0));
             for (int sweeps = 0; sweeps < 12; sweeps++) {
                 host.pass(Tuning.STALL_MILLIS);
                 sync.sweep(true);
@@ -508,16 +632,8 @@ class AvailabilityTest {
 
         @Override
         public void admitted(Event event, boolean isLogged) {
-            log.add(event);
+            super.admitted(event, isLogged);
             heldBytes += EventLimits.heapBytes(roster.size(), event.payload());
-        }
-
-        @Override
-        public void arrived(int sender, CompactEvent event) {}
-
-        @Override
-        public void caughtForking(ForkProof proof) {
-            tips.caughtForking(proof.creator());
         }
     }
 }

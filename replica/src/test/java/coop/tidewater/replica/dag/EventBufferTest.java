@@ -8,14 +8,11 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.host.Durability;
-import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
@@ -30,35 +27,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class EventBufferTest implements EventBuffer.Listener {
+class EventBufferTest {
     private static final int SEATS = 4;
     private static final int DEPTH = 2;
     private static final int LIAR = 1;
-    private static final Pace PACE = Pace.standard(SEATS);
 
-    private final TestNode node = new TestNode(SEATS);
-    private final Hashgraph graph = new Hashgraph(SEATS, Rules.standard(SEATS).withDepth(DEPTH));
-    private final Tips tips = new Tips(node.roster, PACE, graph, node.reputation, node);
-    private final EventBuffer buffer = new EventBuffer(
-            node.roster,
-            PACE,
-            graph,
-            tips,
-            new Slowdown(SEATS, node.roster.tolerated(), 0, PACE.eventMillis(), graph::decidedRound),
-            new Availability(
-                    node.roster,
-                    Pace.standard(node.roster.size()),
-                    0,
-                    graph,
-                    tips,
-                    new Durability(node.effects),
-                    node.counters),
-            node.peers,
-            TestNode.ALL_SIGNATURES_HOLD,
-            node,
-            node.counters,
-            this);
-    private final List<Event> admitted = new ArrayList<>();
+    private final TestGraph parts = new TestGraph(SEATS, Rules.standard(SEATS).withDepth(DEPTH));
+    private final TestNode node = parts.host;
+    private final Hashgraph graph = parts.graph;
+    private final EventBuffer buffer = parts.buffer;
+    private final List<Event> admitted = parts.admitted;
     private long timeMillis;
 
     /** Nobody takes a fork that only a forker would pay for. If the honest need were not passed down, this node would stall. */
@@ -79,7 +57,7 @@ class EventBufferTest implements EventBuffer.Listener {
         buffer.sweep(true);
         buffer.receive(3, CompactEvent.whole(fork));
 
-        assertThat(tips.isForker(LIAR)).isTrue();
+        assertThat(parts.tips.isForker(LIAR)).isTrue();
         assertThat(admitted).contains(fork, onTheFork, honestChild);
     }
 
@@ -261,20 +239,6 @@ class EventBufferTest implements EventBuffer.Listener {
     }
 
     private Event event(Slot slot, List<EventRef> parents, Payload payload) {
-        return Event.create(
-                Hash.ZERO, 0, slot, parents, ++timeMillis, payload, _ -> Signature.of(new byte[Signature.BYTES]));
-    }
-
-    @Override
-    public void arrived(int sender, CompactEvent event) {}
-
-    @Override
-    public void admitted(Event event, boolean isLogged) {
-        admitted.add(event);
-    }
-
-    @Override
-    public void caughtForking(ForkProof proof) {
-        tips.caughtForking(proof.creator());
+        return TestGraph.event(slot, parents, ++timeMillis, payload);
     }
 }

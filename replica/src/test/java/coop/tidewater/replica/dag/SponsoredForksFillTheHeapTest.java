@@ -2,18 +2,13 @@ package coop.tidewater.replica.dag;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Rules;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.TestNode;
-import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.ArrayList;
@@ -25,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * One node of 300, in a stall. Two liars fork, and 97 sponsor their forks, no faster than the node's link carries them. The events
  * share their parents' names and their payload here, so that the test needs little memory. From the wire each has its own.
  */
-class SponsoredForksFillTheHeapTest implements EventBuffer.Listener {
+class SponsoredForksFillTheHeapTest {
     private static final int SEATS = 300;
     private static final int FIRST_SPONSOR = 201;
     private static final int FORKER = 298;
@@ -39,31 +34,11 @@ class SponsoredForksFillTheHeapTest implements EventBuffer.Listener {
     /** An EventRef, its Hash and a reference, with compact object headers. */
     private static final int HEAP_BYTES_PER_PARENT = 24 + 40 + 4;
 
-    private final TestNode node = new TestNode(SEATS);
-    private final Hashgraph graph = new Hashgraph(SEATS, Rules.standard(SEATS));
-    private final Tips tips = new Tips(node.roster, PACE, graph, node.reputation, node);
-    private final EventBuffer buffer = new EventBuffer(
-            node.roster,
-            PACE,
-            graph,
-            tips,
-            new Slowdown(SEATS, node.roster.tolerated(), 0, PACE.eventMillis(), graph::decidedRound),
-            new Availability(
-                    node.roster,
-                    Pace.standard(node.roster.size()),
-                    0,
-                    graph,
-                    tips,
-                    new Durability(node.effects),
-                    node.counters),
-            node.peers,
-            TestNode.ALL_SIGNATURES_HOLD,
-            node,
-            node.counters,
-            this);
+    private final TestGraph parts = new TestGraph(SEATS, Rules.standard(SEATS));
+    private final TestNode node = parts.host;
+    private final EventBuffer buffer = parts.buffer;
     private final List<EventRef> honest = new ArrayList<>();
     private long serial;
-    private long heldBytes;
 
     @Test
     @Tag("long")
@@ -83,7 +58,11 @@ class SponsoredForksFillTheHeapTest implements EventBuffer.Listener {
             buffer.sweep(true);
         }
 
-        assertThat(heldBytes).as("%d events in the graph", graph.size()).isLessThan(SHIPPED_HEAP_BYTES);
+        long heldBytes = parts.admitted.stream()
+                .mapToLong(event -> event.payload().sizeBytes()
+                        + (long) HEAP_BYTES_PER_PARENT * event.parents().size())
+                .sum();
+        assertThat(heldBytes).as("%d events in the graph", parts.graph.size()).isLessThan(SHIPPED_HEAP_BYTES);
     }
 
     /** From the top down, so that each is missing when it comes. */
@@ -106,21 +85,6 @@ class SponsoredForksFillTheHeapTest implements EventBuffer.Listener {
     }
 
     private Event event(Slot slot, List<EventRef> parents, Payload payload) {
-        return Event.create(
-                Hash.ZERO, 0, slot, parents, serial++, payload, _ -> Signature.of(new byte[Signature.BYTES]));
-    }
-
-    @Override
-    public void admitted(Event event, boolean isLogged) {
-        heldBytes += event.payload().sizeBytes()
-                + (long) HEAP_BYTES_PER_PARENT * event.parents().size();
-    }
-
-    @Override
-    public void arrived(int sender, CompactEvent event) {}
-
-    @Override
-    public void caughtForking(ForkProof proof) {
-        tips.caughtForking(proof.creator());
+        return TestGraph.event(slot, parents, serial++, payload);
     }
 }

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim.store;
 
-import java.util.List;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.snapshot.Donor;
@@ -13,6 +12,7 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 

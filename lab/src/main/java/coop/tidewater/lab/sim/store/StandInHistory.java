@@ -43,7 +43,13 @@ import java.util.function.BiFunction;
 public final class StandInHistory {
     private record Placement(Hash action, long position, long height) {}
 
-    private record Page(BlockHeader header, List<Event> events, List<Integer> placedByEvent, byte[] body, Roster nextRoster, long busyUntilMicros) {}
+    private record Page(
+            BlockHeader header,
+            List<Event> events,
+            List<Integer> placedByEvent,
+            byte[] body,
+            Roster nextRoster,
+            long busyUntilMicros) {}
 
     private final Genesis genesis;
     private final StandInGovernance governance;
@@ -154,7 +160,10 @@ public final class StandInHistory {
                 return Optional.empty();
             }
             applied = after(applied, round);
-            return Optional.of(new Head(applied, rosterAfter(applied), Objects.requireNonNull(pages.get(applied.height())).placedByEvent()));
+            return Optional.of(new Head(
+                    applied,
+                    rosterAfter(applied),
+                    Objects.requireNonNull(pages.get(applied.height())).placedByEvent()));
         }
 
         @Override

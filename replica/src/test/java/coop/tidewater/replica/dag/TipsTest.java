@@ -1,0 +1,46 @@
+package coop.tidewater.replica.dag;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.peers.Offence;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TipsTest {
+    private static final int LIAR = 3;
+
+    private final TestGraph node = new TestGraph(4, Rules.standard(4));
+
+    /** The others end their rounds with the liar's help, and are in debt for sponsoring its events. It has not forked. */
+    @Test
+    void aNodeThatHasFallenBehindBuildsOnItsDebtorsIfItHasNobodyElse() {
+        node.tips.setCostly(LIAR, true);
+
+        othersReachRoundNineInDebt();
+
+        assertThat(IntStream.of(1, 2, LIAR).filter(node.tips::mayChoose)).containsExactly(1, 2);
+    }
+
+    @Test
+    void butNotOnADeeperDebtorThanItNeeds() {
+        var larger = new TestGraph(7, Rules.standard(7));
+        larger.host.reputation.report(6, Offence.SPONSORED, 3);
+
+        IntStream.range(1, 7).forEach(creator -> reachRoundNine(larger, creator));
+
+        assertThat(larger.tips.mayChoose(6)).isFalse();
+    }
+
+    private void othersReachRoundNineInDebt() {
+        IntStream.of(1, 2).forEach(honest -> node.host.reputation.report(honest, Offence.SPONSORED, 3));
+        IntStream.of(1, 2, LIAR).forEach(creator -> reachRoundNine(node, creator));
+    }
+
+    private static void reachRoundNine(TestGraph node, int creator) {
+        node.tips.admitted(TestGraph.event(new Slot(creator, 9, 0), List.of(), 0, Payload.EMPTY));
+    }
+}

@@ -1,0 +1,46 @@
+package coop.tidewater.replica.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.replica.TestNode;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WastedItemsTest {
+    private final WastedItems items = new WastedItems(new TestNode(4).roster, 1_000);
+
+    @Test
+    void aCreatorIsWastefulWhileMostOfItsItemsTakeNoPosition() {
+        items.applied(3, 50_000, 10_000);
+
+        assertThat(wastefulAt(0)).containsExactly(3);
+        assertThat(wastefulAt(2_000)).isEmpty();
+    }
+
+    @Test
+    void repeatsCountBeforeTheyAreApplied() {
+        items.admitted(3, 10_000);
+
+        assertThat(wastefulAt(0)).containsExactly(3);
+    }
+
+    @Test
+    void aBusyOneIsNot() {
+        items.admitted(3, 40_000);
+        items.applied(3, 100_000, 60_000);
+
+        assertThat(wastefulAt(0)).isEmpty();
+    }
+
+    @Test
+    void norAreMoreThanCanBeLying() {
+        IntStream.range(1, 4).forEach(creator -> items.applied(creator, creator * 50_000, 0));
+
+        assertThat(wastefulAt(0)).containsExactly(3);
+    }
+
+    private IntStream wastefulAt(long millis) {
+        items.review(millis);
+        return IntStream.range(0, 4).filter(items::isWasteful);
+    }
+}
