@@ -1,13 +1,19 @@
-# order-11: one liar's side branch keeps a node off its peers' tips. Open
+# order-11: a liar's side branch kept a node out of the order. Fixed for one liar; open for two
 
 Found by a tester, by reading, in the fix of [order-2](order-2-a-hoard-beyond-a-sponsors-means.md).
 
-**How it shows.** `AvailabilityTest.aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips`, which is expected to fail. A liar has one node build on a pledge's worth of a branch, and goes on with the others without it.
-That node then cannot build on them, nor they on it, until the branch is pruned. It has not been done to a whole network.
+**How it showed.** A liar had one node build on a pledge's worth of a branch, and went on with the others without it. In `SideBranchTest`, among 13 simulated nodes, that node's events were then passed over until the branch was pruned, 28 rounds later.
+No round waits for long: one that needs the node is soon late, and the nodes then confirm each other's tips. A node whose events are not ordered forwards its members' actions (`ShunnedNodeTest`).
 
-**What it costs.** No round waits for long: one that needs the node is soon late, and the nodes then confirm each other's tips. A node whose events are not ordered forwards its members' actions (`ShunnedNodeTest`).
+**The cause.** The node built on far more than it could soon hand out, and its peers had no room for that beside the liar's other events. The handing out matters most: in a first form of that test, a branch of half a pledge did as much harm, one of three payloads cost ten rounds, and one of one payload none.
+So neither a reserve in the pledge nor polls in quick rounds would have helped, and they were not built.
 
-**The cause.** Nobody answers a poll while rounds are quick.
+**The fix.** A node builds on about one payload of a creator's that no third creator has built on. Of a longer chain it takes the lower part, and the rest as others do the same. A stuck round is exempt, so the argument for progress stands.
 
-**No fix was built.** Polls in quick rounds would confirm tips only when they are stale. If a creator's own tip could take only half of its pledge, one liar could not do it, but two could, the second building on the first.
-Any limit lets liars put a node just at its edge.
+**Tests.** `SideBranchTest` failed before, and its longest gap is now 7 rounds, as the cut itself costs. `AvailabilityTest.aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips` was the expected failure, and fails with the mutant `lone-branches-built-on`.
+Its branch now comes at once: before, two minutes passed in it, which is a stuck round.
+
+**What is open.** A second liar can be the third creator: `alsoIfASecondLiarHasBuiltOnIt` is expected to fail. And one liar can still do it, once, to a node that has been cut off for over 2 s.
+To ask for more creators than can lie, of all ancestors, would let liars make every round late: one payload each would keep all honest nodes off each other.
+
+**Cost.** One look-up for most parents of each event. A creator that sends more than a payload at once is built on in steps. The scenarios keep their limits.

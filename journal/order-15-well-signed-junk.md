@@ -1,12 +1,23 @@
-# order-15: at the peak, one liar's well signed junk makes the median wait nine times as long. Open
+# order-15: at the peak, one liar's well signed junk made the median wait nine times as long
 
-Found by a tester. It is what is left of [order-3](order-3-costly-items.md).
+Found by a tester. It is what was left of [order-3](order-3-costly-items.md).
 
-**How it shows.** One liar of four fills three events a round with one good payment, repeated. In the simulator, at 40,000 actions a second and under one seed, the median wait is 7.3 s, and 0.8 s if those events are empty.
+**How it showed.** One liar of four filled three events a round with one good payment, repeated. In the simulator, at 40,000 actions a second and under one seed, the median wait was 7.3 s, and 0.8 s if those events were empty.
 On real nodes that were nearly idle it was 0.7 to 1.4 s, for 0.13. No answer was wrong.
 
-**The likely cause.** A creator's limit of unchecked items grows with the honest backlog, and so with the delay that the junk causes. Items that prove good are not rationed at all.
+**The cause.** Items that proved well signed earned their creator more checks ([order-14](order-14-a-busy-node-is-taken-for-costly.md)), whether or not they were of any use.
 
-**No fix was tried.** A creator's checks could come last, and earn nothing, while many of its items take no position.
+**The fix.** The ledger tells the replica how many of each event's items took a position, and repeats are counted as they come. A creator most of whose items were wasted, over the last second or the last ten, and beyond what an honest one has, earns nothing:
+it is held to a ration of checks, like a forger. No more can be so than can be lying, and it is not held against anybody in a late round, since liars can hand an honest node junk to carry.
 
-**Test.** `JunkAtThePeakTest`, expected to fail.
+| Tried | Median wait |
+|---|---|
+| The ledger's count alone, over ten seconds | 3.1 s. It came after 160,000 items, and by then every node had cut its window for a long time |
+| That, and a limit of unchecked items that positions must earn | 2.2 s, but honest nodes were found costly after a start. Not kept |
+| The count over one second too, and the repeats | 1.3 s, and 1.5 s if no two items are alike |
+
+**Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `alsoIfNoTwoAreAlike` had 7.3 s before the fix; it runs with `-Dhoards=all`. `WastedItemsTest`, and `LedgerRulesTest.aRoundTellsHowMany...`.
+
+**What is left.** A ration of 4,096 items a second among four, and as much junk as a liar carries useful items, and as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
+
+**Cost.** One look-up for each item. An honest node that was handed much junk is passed over while its items wait for checks, and forwards meanwhile. The scenarios keep their limits.

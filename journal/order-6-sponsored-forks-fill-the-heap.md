@@ -9,23 +9,32 @@ Found by a review. A twin of [order-2](order-2-a-hoard-beyond-a-sponsors-means.m
 **The fix.** A sponsor has 512 MiB ÷ seats until its events are pruned, and all that comes from the bottom up has 1.5 GiB. A whole event shares the graph's names. A known forker's events are not checked ahead.
 `SponsoredForksFillTheHeapTest`, the first case, passes, and so does `AvailabilityTest.amongThreeHundredPledgesDoNotFillTheHeap`. Both compute the bytes, and do not measure them.
 
-**What is open.** A limit that keeps the heap can refuse an honest node. Each honest node may have built on a pledge of each liar's forks, and each liar can list a long chain of its own.
-By the table in [SECURITY.md](../docs/SECURITY.md#hoards) three liars of 300 can so fill the room, and ten without any fork. The figure that stood here, 14, left out the names of old parents ([order-9](order-9-a-restart-backs-junk.md)) and the liars' own chains.
-At 31 seats a third cannot. `AvailabilityTest.andLeaveRoomForTheNextHonestPeer` shows it at one node, and is expected to fail. Nobody has done it to a whole network.
+**What is open.** A limit that keeps the heap can refuse an honest node. Each honest node may have built on a pledge of each liar's forks, and each liar can claim as much.
+By the table in [SECURITY.md](../docs/SECURITY.md#hoards) 16 liars of 300 can so fill the room, and 19 of 100. Up to 40 seats a third cannot. It was three of 300, and any roster of over 31.
+`AvailabilityTest.andLeaveRoomForTheNextHonestPeer` shows a full room at one node, and is expected to fail. Nobody has done it to a whole network.
 
-**What was narrowed.** The room is now three eighths of the heap, if that is more than 1.5 GiB. So such a stall ends when the nodes are started with larger heaps (`aRestartWithALargerHeapMakesThatRoom`, at one node).
+**What was narrowed.** The room is three eighths of the heap, if that is more than 1.5 GiB, so larger heaps end such a stall (`aRestartWithALargerHeapMakesThatRoom`). Then:
 
-**The attempt.** For a third of 300 to fit, a pledge would have to be 22 KB, which is one event with its parents' names, and the liars' own chains would need a limit too. A throwaway build confirmed each witness as soon as it was strongly seen,
-two rounds before the order does, and tried smaller pledges. It ran at 100 nodes, where such an event counts 7.8 KB: `./commons sim --scenario peak --nodes 100 --peak-seconds 4 --rate-factor 0.33 --member-factor 0.05`, once each.
+| Change | Among 300 | Test in `AvailabilityTest` |
+|---|---|---|
+| Among over 31 seats a pledge is half as large, and a builder may not spend its names' part on payload | What an honest node builds on for one liar: 1.25 MB to 0.17 | `fifteenLiarsOfThreeHundred...` |
+| A taker keeps one copy of each name below its floor. A builder pays for the names that it does not hold, which may be made up | So that figure holds whatever the floors | `norWithParentsThatOnlyTheTakerHasPruned`, `norWithParentsThatAreMadeUp` |
+| A peer's own chain has 6 MiB | For each liar: 172 MB to 6 | `aPeersOwnChainHasALimitToo` |
 
-| Pledge | Events | p50 / p99 | Rounds a second |
-|---|---|---|---|
-| 880 KB, as shipped | 113 | 475 / 618 ms | 6.25 |
-| 50 KB | 6 | 475 / 618 ms | 6.25 |
-| 10 KB | 1 | 9.8 / 18.4 s | 0.75 |
+Each of the four failed with its change taken out. The bytes are computed, not measured.
 
-So the pledge that would fit stops an honest network, since every step then waits for two polls. Six events would do, but that is 200 KB at 300 seats, and by arithmetic raises the three liars only to seven.
-It would also walk every parent of every event on the replica's thread, which the simulator does not charge for. It was not kept.
+**Cost.** Among 300 a node builds on 27 unconfirmed events of one creator, where it was 55, and on up to 166 KB of its payload, which is 3 s of its link. Beyond that it needs a poll, so an election that stays open for some ten rounds slows them to over 0.4 s.
+The argument now assumes that a node's own unconfirmed chain is under 1,800 events. A new kind of note in the log. Up to 31 seats the pledges are as they were.
+At 100 simulated nodes, with a third of the peak for 6 s, no tip was passed over in `slow-third`, `hot-node` or `return`.
 
-**For whoever goes on.** All of these together would, by arithmetic, fit a third of 300 into some 4 GB, and so need a heap of 10 GB: that early confirmation; one shared copy of each name below the floor, so that an event counts 3.4 KB;
-a pledge of 60 KB; and a limit on a peer's own unconfirmed chain, for which step 3 of the argument must change. Keeping payloads on disk does not help: what honest nodes have built on is ordered in the end, in one block.
+**Why no more.** Until others answer, a node cannot tell a liar's event from an honest one. So each of 201 honest nodes can be made to build on a few of each of 99 liars', and all must take all of those.
+
+| Considered | Why not |
+|---|---|
+| Confirming an event as soon as a supermajority has built on it, and a smaller pledge | Built and measured at 100 nodes: six events were as quick as 113, and one event gave a p50 of 9.8 s for 0.48. But what is listed in a stall keeps its room until it is pruned, so a few stalls would use up six. By arithmetic twelve would raise the 15 to 22. Not kept |
+| Payloads and names on a disk | Not built. The graph's 3.4 KB for each event stay, which is over 4 GB for a third. And all is ordered in the end, in one block of gigabytes, unless the ordering rule drops forks' payloads |
+| Whole branches on a disk | Not built. The order walks all of them, and 34 GB take over 20 minutes on the link |
+| Dropping a proved forker's events that no honest node built on | A node cannot tell who is honest, and what honest nodes did build on is alone twice the room |
+| One limit for all that a node builds on, whoever made it | Liars would fill it, and keep the node off its honest peers |
+
+A whole fix seems to need what certified graphs do: that nobody builds on an event before a supermajority holds it. That adds a round trip to every step.

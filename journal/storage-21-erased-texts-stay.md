@@ -17,7 +17,7 @@ A tester found that such a node then left the whole page to the archives once it
 
 **What no node can mend.** Backups of `founded/`, the imported sheet, and a text that a liar copies into an item that is no post, as anybody may copy it into a new post.
 
-**Tests.** `SetAsideSweeperTest`. `ArchiveFaultsTest.noBlockHoldsATextOnceItIsErased` was the expected failure, and passes. `PayloadTest`. `FoundingCopyTest.anErasedTextLeavesIt...`, and `FoundingSweeperTest` on real nodes, which was seen to fail without the sweeper.
+**Tests.** `SetAsideSweeperTest`. `ArchiveFaultsTest.noBlockHoldsATextOnceItIsErased` was the expected failure, and passes. `PayloadTest`, each of whose cases was later seen to fail with its part of the change taken out. `FoundingCopyTest.anErasedTextLeavesIt...`, and `FoundingSweeperTest` on real nodes, which was seen to fail without the sweeper.
 
 **Rerun.** The command of promises-9 (`--seed 9112`) keeps every promise: no node holds any of 67 erased texts. That of promises-10 (`--seed 9184`) still found three texts while a forged post was shown whole. With that mended, at d2ea0727, it keeps every promise: the archive holds none of 5,337.
 

@@ -19,7 +19,7 @@ In the first run each node read 2 to 4 MB from the archive in about 90 s, where 
 
 **Fix.** On the WebSocket, blocks and pages of over 32 KiB go in parts, each when the last is out, and other replies go between them (`LongReplies`). Only further questions for blocks and pages wait until they are sent.
 
-**Tests.** `ThinUplinkTest` was the expected failure, and passes. `ReplyPartsTest` has what a lying node may try.
+**Tests.** `ThinUplinkTest` was the expected failure, and passes. `ReplyPartsTest` has what a lying node may try; each of its cases fails with its check taken out.
 
 **Rerun.** With the trial unchanged, seed 9161 still exited with 1: four answers were withheld, and none lost. The three that it printed were two pages and a block.
 There the trial was wrong. Two pages cannot cross that link in the 5 s of one try, and each new try put another behind them. It now waits on for a page or block that it has asked a node for, while parts keep coming and within the same 45 s.
